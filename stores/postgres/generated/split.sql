@@ -842,6 +842,7 @@ BEGIN
     RAISE serialization_failure USING MESSAGE = 'switchback: this transaction began before the table was adopted',
       HINT = 'Retry it.';
   END IF;
+
   RETURN _open OR false;
 END $$;
 
@@ -850,6 +851,7 @@ CREATE FUNCTION switchbackfn_employees.enter_mirror() RETURNS boolean
     AS $$
 BEGIN
   PERFORM pg_advisory_xact_lock_shared(1398227457, 490336133);
+
   RETURN EXISTS (SELECT FROM "switchback_employees".mirror WHERE layout = 2);
 END $$;
 
@@ -5985,6 +5987,7 @@ greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM 
 
 -- Our triggers skip a routed write, so they cannot tell its side. That matters only if a trigger of the user's writes a new table.
     _ignored := set_config('switchback.under_way_490336133', concat(pg_catalog.concat('(storing ', pg_catalog.pg_sequence_last_value('"switchbackfn_employees".password'), ')'), current_setting('switchback.under_way_490336133', true)), true);
+
     IF NOT (-- The scan is planned away. What stays is that the plan depends on the tables.
 ("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)")))) THEN
       _shared_only := "switchbackfn_employees".keeping_new_rows(_keys, _given);
@@ -6218,6 +6221,7 @@ CASE WHEN t."name" = _given."name" THEN t."name" ELSE _given."name" END, "pay_hi
     
 -- Our triggers skip a routed write, so they cannot tell its side. That matters only if a trigger of the user's writes a new table.
     _ignored := set_config('switchback.under_way_490336133', concat(pg_catalog.concat('(storing ', pg_catalog.pg_sequence_last_value('"switchbackfn_employees".password'), ')'), current_setting('switchback.under_way_490336133', true)), true);
+
     IF NOT (-- The scan is planned away. What stays is that the plan depends on the tables.
 ("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)")))) THEN
       _shared_only := "switchbackfn_employees".keeping_new_rows(ARRAY[k], ARRAY[_given]);
@@ -6357,6 +6361,7 @@ BEGIN
            LATERAL (SELECT (ROW(n."id")::"switchbackfn_employees".key).*) k, LATERAL (SELECT epoch, open FROM "switchback_employees".fences WHERE slice = (k.k1 / 1 & 15)::integer OFFSET 0) f
       WHERE record_image_eq(ROW(o."id"), ROW(n."id")) AND (k."k1") IS NOT NULL AND NOT EXISTS (SELECT FROM old_rows OFFSET 1) AND NOT (NOT EXISTS (SELECT FROM "switchback_employees".boot WHERE only_row AND admitted AND started_at OPERATOR(pg_catalog.=) pg_catalog.pg_postmaster_start_time() AND "switchback_employees".is_at_home(token)));
       IF FOUND THEN
+
         k := _found._key;
         _old_side := _found._old_side;
     IF _old_side AND true THEN

@@ -46,6 +46,15 @@ class AmendmentsTest {
     }
 
     @Test
+    void withNoChangeItStillReplacesAVoidVerdict() {
+        Scenario scenario = Scenario.approved();
+        long round = scenario.orders().migration().verifyRound();
+        scenario.shards.get(0).faults = List.of(Blocker.of("verdict_void", "audit was rewritten", "run verify"));
+        amend(scenario.settle(), List.of());
+        assertThat(scenario.orders().migration().verifyRound()).isEqualTo(round + 1);
+    }
+
+    @Test
     void aPlanThatDiffersInMoreThanItsQueriesIsRefused() {
         Command.Start other = (Command.Start) Scenario.start(SPLIT, "main", Duration.ofSeconds(1));
         assertThat(Scenario.verified().refusal(new Command.Amend(SPLIT, other.plan())))

@@ -78,6 +78,11 @@ public final class Amendments {
                 : earlier.structures().equals(found.structures())
                         && found.changes().isEmpty();
         if (known && found.layout().equals(migration.orders().layout())) {
+            if (needsNewVerdict(dataset)) {
+                draft.emit(new Event.MigrationSet(migration.withNextRound(null)));
+                return Outcome.changed(
+                        migration.name() + " has nothing to amend, and is verified again", dataset.epoch());
+            }
             if (migration.equals(dataset.running())) {
                 return Outcome.alreadySo(migration.name() + " has nothing to amend", dataset.epoch());
             }
@@ -96,6 +101,15 @@ public final class Amendments {
                 "amending " + migration.name()
                         + (found.changes().isEmpty() ? "" : ": " + String.join("; ", found.changes())),
                 epoch);
+    }
+
+    /** A round that is under way will bring one, and may be a repair. */
+    private static boolean needsNewVerdict(Dataset dataset) {
+        Subject subject = Subject.of(dataset);
+        long round = dataset.running().orders().verifyRound();
+        return dataset.shards().stream().allMatch(shard -> subject.mirror(shard).verifiedRound() >= round)
+                && Gates.faults(subject, _ -> true).stream()
+                        .anyMatch(fault -> fault.code().equals("verdict_void"));
     }
 
     private static Migration underItsTriggers(Dataset dataset, @Nullable Blocker noCanary) {

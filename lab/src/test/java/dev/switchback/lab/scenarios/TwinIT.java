@@ -12,6 +12,7 @@ import java.sql.SQLException;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -137,28 +138,36 @@ class TwinIT extends PortScenario {
     }
 
     private void send(List<String> transaction) {
-        twins.run(transaction.getFirst(), transaction, this::mayRefuse);
+        twins.run(transaction, refusalsOf(transaction, false));
     }
 
     private void handOverInATransaction(String handoff) {
         run("verify");
         List<String> block = transactions.block();
         int before = 1 + dice.below(block.size() - 1);
-        twins.run(block.getFirst(), block.subList(0, before), this::mayRefuse);
+        twins.run(block.subList(0, before), refusalsOf(block, false));
         twins.note(handoff);
         run(handoff, "--no-wait");
-        twins.run(block.getFirst(), block.subList(before, block.size()), this::mayRefuse);
+        twins.run(block.subList(before, block.size()), refusalsOf(block, true));
         awaitStatus("the " + handoff + " has ended", status -> !status.busy());
         isCutOver = !isCutOver;
         expectSameRows();
     }
 
-    /** The refusals among the differences that docs/sql-port.md lists. */
-    private boolean mayRefuse(String opening, String statement) {
-        if (statement.startsWith("TRUNCATE")) {
-            return kind == Kind.GROUP ? opening.contains("ISOLATION") : statement.contains(replaced);
-        }
-        return statement.matches("(ALTER|CREATE) .*") && kind != Kind.SWAP && hasTwoLayouts && isCutOver;
+    /** The first four of "Where a migration differs from a plain database", in docs/sql-port.md. The other two are never drawn. */
+    private BiPredicate<String, String> refusalsOf(List<String> transaction, boolean spansAHandoff) {
+        boolean hasOneSnapshot = transaction.getFirst().contains("ISOLATION");
+        return (statement, state) -> {
+            boolean truncates = state.equals("0A000") && statement.startsWith("TRUNCATE");
+            boolean defines = state.equals("0A000") && statement.matches("(ALTER|CREATE) .*");
+            return hasTwoLayouts
+                    && switch (kind) {
+                        case GROUP, DATASET -> (defines && isCutOver) || (truncates && hasOneSnapshot);
+                        case SWAP ->
+                            (truncates && statement.contains(replaced))
+                                    || (state.equals("40001") && hasOneSnapshot && spansAHandoff);
+                    };
+        };
     }
 
     private Side serving() {

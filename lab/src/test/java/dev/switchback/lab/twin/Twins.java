@@ -13,7 +13,7 @@ import java.util.function.BiPredicate;
 
 /** One session of the port and one of a plain database, which are sent the same statements and must give the same replies. */
 public final class Twins {
-    private static final String REFUSED = "error 0A000";
+    private static final String ERROR = "error ";
     private static final int LINES_SHOWN = 40;
 
     private final Connection port;
@@ -37,15 +37,15 @@ public final class Twins {
     /**
      * Sends a transaction, or a part of one, to both.
      *
-     * @param opening the transaction's first statement
-     * @param mayRefuse is asked of that and of a statement that the port has refused
+     * @param mayRefuse is asked of a statement that has failed on the port, and of its SQLSTATE
      */
-    public void run(String opening, List<String> statements, BiPredicate<String, String> mayRefuse) {
+    public void run(List<String> statements, BiPredicate<String, String> mayRefuse) {
         for (String statement : statements) {
             Reply got = reply(port, statement);
             story.add(statement + "; -- " + got.compared() + " " + got.message());
-            if (got.compared().equals(REFUSED) && mayRefuse.test(opening, statement)) {
-                reply(plain, "SELECT 1 / 0");
+            if (got.compared().startsWith(ERROR)
+                    && mayRefuse.test(statement, got.compared().substring(ERROR.length()))) {
+                reply(plain, statement.equals("COMMIT") ? "ROLLBACK" : "SELECT 1 / 0");
                 continue;
             }
             Reply wanted = reply(plain, statement);
@@ -84,7 +84,7 @@ public final class Twins {
             return new Reply(
                     statement.execute() ? rows(statement.getResultSet()) : "count " + statement.getUpdateCount(), "");
         } catch (SQLException e) {
-            return new Reply("error " + e.getSQLState(), e.getMessage());
+            return new Reply(ERROR + e.getSQLState(), e.getMessage());
         }
     }
 

@@ -142,10 +142,9 @@ public final class PostgresDriver implements StoreDriver {
             });
             FreshColumns.await(inspector, request.store(), names);
             replication.ofMove(target);
-            return new MovePlanner(inspector, request, target)
-                    .preview()
-                    .withWarnings(new DirectWriters(inspector, request.store(), names)
-                            .against(request.plan().directSqlOrDefault()));
+            PlanPreview preview = new MovePlanner(inspector, request, target).preview();
+            return preview.withWarnings(new DirectWriters(inspector, request.store(), names)
+                    .against(request.plan().directSqlOrDefault(), Objects.requireNonNull(preview.design())));
         }
         Plan plan = request.plan();
         if ((plan.record() == null || plan.tables().isEmpty())
@@ -253,7 +252,7 @@ public final class PostgresDriver implements StoreDriver {
         if (terms != null) {
             List<Blocker> writers = new DirectWriters(
                             inspector(request.dataset(), null), request.store(), Names.of(request.dataset()))
-                    .against(terms);
+                    .against(terms, request.move().design());
             if (!writers.isEmpty()) {
                 throw new ProblemException(Problem.refused(writers));
             }

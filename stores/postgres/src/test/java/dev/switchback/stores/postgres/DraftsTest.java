@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.operator.PlanDraft;
@@ -188,6 +189,42 @@ class DraftsTest {
             assertThat(found.dataset().tables()).map(TableSpec::name).containsExactly("teams", "mottos");
             assertThat(found.notes()).hasSize(3);
         }
+    }
+
+    @Test
+    void aTableKeepsAUniqueRuleThatIsCheckedAtCommit() throws SQLException {
+        try (Rig rig = ranked("UNIQUE INITIALLY DEFERRED")) {
+            rig.expand(rig.draft("ALTER TABLE ranks ALTER place TYPE bigint"));
+            for (Runnable step : List.<Runnable>of(() -> {}, () -> rig.copy().verify(), rig::cutOver, rig::rollBack)) {
+                step.run();
+                rig.database.write("""
+                        BEGIN; UPDATE ranks SET place = 3 - place WHERE id = 1;
+                        UPDATE ranks SET place = 3 - place WHERE id = 2; COMMIT""");
+                assertThatThrownBy(() -> rig.database.write("UPDATE ranks SET place = 1"))
+                        .hasFieldOrPropertyWithValue("SQLState", "23505");
+            }
+            assertThat(rig.verify().mirror().faults()).isEmpty();
+        }
+    }
+
+    @Test
+    void aNewUniqueRuleThatIsCheckedAtCommitFailsNeitherTheCopyNorAWrite() throws SQLException {
+        try (Rig rig = ranked("")) {
+            rig.database.write("UPDATE ranks SET place = 1");
+            rig.expand(rig.draft("ALTER TABLE ranks ADD UNIQUE (place) INITIALLY DEFERRED"));
+            rig.copy();
+            rig.database.write("BEGIN; SET CONSTRAINTS ALL DEFERRED; INSERT INTO ranks VALUES (3, 1); COMMIT");
+
+            assertThat(rig.verify().mirror().faults()).map(Blocker::code).containsExactly("misfits");
+        }
+    }
+
+    private static Rig ranked(String rule) throws SQLException {
+        return new Rig(
+                        "CREATE TABLE ranks (id int PRIMARY KEY, place int %s); INSERT INTO ranks VALUES (1, 1), (2, 2)"
+                                .formatted(rule),
+                        Json.MAPPER.readTree("{\"ranks\": [\"id\"]}"))
+                .adopt();
     }
 
     @Test

@@ -161,4 +161,23 @@ class GroupAmendTest {
             assertEqual(rig);
         }
     }
+
+    @Test
+    void aPartitionedTablesNewIndexesAreCarriedUnderTheirNames() throws Exception {
+        String schema = """
+                CREATE TABLE sale (id int PRIMARY KEY, price int) PARTITION BY RANGE (id);
+                CREATE TABLE early PARTITION OF sale FOR VALUES FROM (0) TO (10);
+                CREATE TABLE late PARTITION OF sale FOR VALUES FROM (10) TO (20) PARTITION BY RANGE (id);
+                CREATE TABLE all_late PARTITION OF late DEFAULT; INSERT INTO sale VALUES (1, 1), (11, 1);""";
+        String migration = """
+                CREATE INDEX "by ONLY price" ON sale (price); ALTER INDEX early_price_idx RENAME TO cheap;
+                ALTER TABLE sale ADD UNIQUE (price, id); CREATE TABLE next PARTITION OF sale FOR VALUES FROM (20) TO (30)""";
+        try (Database twin = new Database(schema + migration);
+                MoveRig rig = MoveRig.ofGroup(schema).start().fill()) {
+            rig.old.alter(migration);
+            rig.amend().cutOver().contract().release();
+
+            assertThat(rig.next.getFirst().dumpOfSchema()).isEqualTo(twin.dumpOfSchema());
+        }
+    }
 }

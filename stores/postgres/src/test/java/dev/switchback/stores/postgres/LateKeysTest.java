@@ -66,6 +66,15 @@ class LateKeysTest {
     }
 
     @Test
+    void contractValidatesThoseOfADataset() throws SQLException {
+        try (MoveRig rig = people().start().fill().cutOver()) {
+            rig.contract().release();
+
+            assertThat(rig.next.getFirst().texts(KEYS + " AND convalidated")).containsExactly("led");
+        }
+    }
+
+    @Test
     void partitionedTablesHaveThemToo() throws SQLException {
         try (MoveRig rig = MoveRig.ofGroup("""
                 CREATE TABLE tenants (id integer PRIMARY KEY) PARTITION BY RANGE (id);

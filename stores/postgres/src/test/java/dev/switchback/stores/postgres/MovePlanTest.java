@@ -75,7 +75,7 @@ class MovePlanTest {
                     .forEach(text -> assertThat(preview.notes()).anyMatch(each -> each.contains(text.asString())));
 
             MoveSchema transplant = rig.expand();
-            rig.next.getFirst().alter(transplant.atContract());
+            rig.next.getFirst().alter("CREATE SCHEMA switchback_things;" + transplant.atContract());
             String dump = SchemaDump.of(rig.next.getFirst().url());
             spec.path("has").forEach(text -> assertThat(dump).contains(text.asString()));
             spec.path("lacks").forEach(text -> assertThat(dump).doesNotContain(text.asString()));

@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -69,6 +70,13 @@ class WholeDatabaseTest {
                         TABLE + "CREATE VIEW chosen AS SELECT name::varchar IN ('a', 'b') AS yes FROM team")
                 .start()) {
             assertThat(rig.next.getFirst().texts(definition)).isEqualTo(rig.old.texts(definition));
+        }
+    }
+
+    @Test
+    void aViewWhoseTriggerWritesIsNoWriterThatStays() throws SQLException {
+        try (MoveRig rig = MoveRig.ofGroup(SHOP).refusingDirectSql().start().detach()) {
+            assertThatCode(rig::inspectReattach).doesNotThrowAnyException();
         }
     }
 

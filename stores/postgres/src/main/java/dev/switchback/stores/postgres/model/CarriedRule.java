@@ -1,9 +1,12 @@
 package dev.switchback.stores.postgres.model;
 
+import dev.switchback.stores.postgres.catalog.SqlText;
+import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Alteration.Rule;
 import dev.switchback.stores.postgres.sql.Sql;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -76,6 +79,30 @@ public record CarriedRule(Rule rule, MoveSchema.@Nullable Index index, List<Step
             default -> null;
         };
         return steps == null || !found.plain() ? Optional.empty() : Optional.of(new CarriedRule(rule, index, steps));
+    }
+
+    /** A partitioned table's index cannot be built concurrently, but it takes over those that its partitions have. */
+    public static List<CarriedRule> byPartitions(Session session, String index) {
+        List<CarriedRule> parts = new ArrayList<>();
+        for (Rule part :
+                session.records(new SqlTemplate().render("codegen/drift/amend#parts_of_index"), Rule.class, index)) {
+            Described found = Described.of(session, part).orElseThrow();
+            parts.add(
+                    Table.require(session, part.relation()).partitioned()
+                            ? new CarriedRule(part, null, List.of(new Step(takeOver(part, found), false)))
+                            : of(part, found).orElseThrow());
+        }
+        return parts;
+    }
+
+    private static String takeOver(Rule rule, Described found) {
+        if (found.definition() != null) {
+            return "ALTER TABLE %s ADD CONSTRAINT %s %s;"
+                    .formatted(rule.relation(), Sql.identifier(rule.name()), found.definition());
+        }
+        String index = Objects.requireNonNull(found.indexDefinition());
+        int only = SqlText.keywordsOnly(index).indexOf(" ONLY ");
+        return index.substring(0, only) + index.substring(only + " ONLY".length()) + ";";
     }
 
     private static List<Step> check(String alter, String name, String definition) {

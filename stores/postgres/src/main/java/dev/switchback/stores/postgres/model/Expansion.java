@@ -188,15 +188,16 @@ public record Expansion(
                 "make it INITIALLY IMMEDIATE");
     }
 
-    /** The foreign keys of one that {@code isATwin} are left to the rehearsal, which knows those of the real table. */
+    /**
+     * The foreign keys of one that {@code isATwin} are left to the rehearsal, which knows those of the real table. Its other rules are
+     * checked at once while it waits for its name.
+     */
     private static Table newTable(Session session, TableSpec spec, boolean isATwin, Refusals refusals) {
         Table table = Table.find(session, spec.name())
                 .orElseThrow(() -> ProblemException.refused(
                         "no_such_table", "create does not make the table " + spec.name(), "add its CREATE TABLE"));
         table.deferredConstraints().stream()
-                .filter(name -> !isATwin
-                        || table.foreignKeys().stream()
-                                .noneMatch(key -> key.name().equals(name)))
+                .filter(_ -> !isATwin)
                 .map(Expansion::checkedAtCommit)
                 .forEach(each -> refusals.add(each.code(), each.message(), each.next()));
         session.texts(new SqlTemplate().render("codegen/capture/partitions#own_rules"), table.name())

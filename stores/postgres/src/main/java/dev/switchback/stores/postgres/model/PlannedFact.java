@@ -17,6 +17,10 @@ public record PlannedFact(
         @Nullable String unmake,
         @Nullable String root) {
 
+    public boolean isViewOfWholeDatabase() {
+        return kind.equals("view") && unmake != null;
+    }
+
     /** The columns of each table's primary key or, if it has none, of its unique rules. The tables have no schemas. */
     public static Map<String, List<String>> keysByTable(List<PlannedFact> facts) {
         Map<String, List<String>> keys = columnsOf(facts, "UNIQUE");

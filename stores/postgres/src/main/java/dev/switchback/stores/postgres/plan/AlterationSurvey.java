@@ -532,17 +532,21 @@ final class AlterationSurvey {
         boolean oneShard =
                 request.store().shards().size() == 1 && move.store().shards().size() == 1;
         Optional<CarriedRule> way = CarriedRule.of(rule, found)
-                .filter(each -> each.index() == null || !table.table().partitioned())
                 .filter(_ -> !found.isUnique()
                         || oneShard
                         || found.columns()
                                 .contains(table.key().get(request.slicing().column())));
+        String index = found.indexName();
         way.ifPresentOrElse(
-                carried::add,
+                whole -> carried.addAll(
+                        index != null && table.table().partitioned()
+                                ? inspector.onShard(
+                                        request.store(), 0, (session, _) -> CarriedRule.byPartitions(session, index))
+                                : List.of(whole)),
                 () -> refusals.add(
                         CODE,
                         rule.label() + " cannot be added to the new store while records arrive there",
-                        "drop it until contract. Amend carries NOT NULL, validated checks, and indexes of unpartitioned tables;"
+                        "drop it until contract. Amend carries NOT NULL, validated checks, and indexes;"
                                 + " a unique one must include the placement column"));
     }
 }

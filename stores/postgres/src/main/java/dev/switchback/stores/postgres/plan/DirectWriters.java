@@ -4,10 +4,13 @@ import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.spec.DirectSql;
+import dev.switchback.protocol.spec.MoveDesign;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.stores.postgres.catalog.Inspector;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Installed;
+import dev.switchback.stores.postgres.model.MoveSchema;
+import dev.switchback.stores.postgres.model.PlannedFact;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
@@ -22,14 +25,18 @@ public record DirectWriters(Inspector inspector, StoreSpec store, Names names) {
     record Writer(String who, String how) {}
 
     /** One blocker that names them all, unless the plan allows them or declares each gone. */
-    public List<Blocker> against(DirectSql terms) {
+    public List<Blocker> against(DirectSql terms, MoveDesign design) {
         if (terms.allow()) {
             return List.of();
         }
+        List<String> movingViews = MoveSchema.of(design.structures()).definitions().stream()
+                .filter(PlannedFact::isViewOfWholeDatabase)
+                .map(view -> "table " + view.holder())
+                .toList();
         Map<String, String> writers = new TreeMap<>();
         inspector.onEveryShard(store, (session, _) -> read(session)).stream()
                 .flatMap(List::stream)
-                .filter(writer -> !terms.declaresGone(writer.who()))
+                .filter(writer -> !terms.declaresGone(writer.who()) && !movingViews.contains(writer.who()))
                 .forEach(writer -> writers.merge(
                         writer.who(), writer.how(), (one, other) -> one.compareTo(other) > 0 ? one : other));
         if (writers.isEmpty()) {

@@ -20,7 +20,7 @@ record Finishing(Session session, SchemaExport cargo) {
             String relation, String name, @Nullable String statement) {}
 
     /** None scans a table. A partitioned one could not take a foreign key so, and its partitions get that. */
-    String rules() {
+    private String rules() {
         return Sql.lines(cargo.atContract(), rule -> Sql.lines(onLeaves(rule), Attachment::statementsWithoutScan));
     }
 

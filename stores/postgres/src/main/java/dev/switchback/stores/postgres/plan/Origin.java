@@ -157,7 +157,7 @@ record Origin(
                 doomed,
                 cargo,
                 remainder,
-                ofAGroup ? finishing.rulesAsTheyWere(real) : finishing.rules(),
+                finishing.rulesAsTheyWere(real),
                 session
                         .query(
                                 new SqlTemplate()

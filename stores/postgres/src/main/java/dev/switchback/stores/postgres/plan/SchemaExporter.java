@@ -238,7 +238,7 @@ final class SchemaExporter {
                     ofAGroup
                             ? KEYS_OF_A_GROUP
                             : "The " + key.label()
-                                    + " joins different records, so the new store gets it at cutover, as NOT VALID.");
+                                    + " joins different records, so the new store gets it at cutover, and contract validates it.");
             if (!ofAGroup && key.cascades() && !keepsToItsPlacement) {
                 crossings.actionAcrossSlices(key);
             }

@@ -161,6 +161,7 @@ BEGIN
     RAISE serialization_failure USING MESSAGE = 'switchback: this transaction began before the table was adopted',
       HINT = 'Retry it.';
   END IF;
+${checkAtOnce}
   RETURN _open OR ${swapped};
 END $switchback$;
 

@@ -1,4 +1,4 @@
--- The last statements of a group's contract, which leave the new store's definitions as the old store's were.
+-- The last statements of a move's contract, which leave the new store's definitions as the old store's were.
 
 -- name: leaves
 SELECT relid::text FROM pg_partition_tree(?::regclass) WHERE isleaf ORDER BY 1

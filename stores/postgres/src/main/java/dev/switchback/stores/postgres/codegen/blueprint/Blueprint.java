@@ -251,7 +251,15 @@ public record Blueprint(
                 .with(
                         "mirror",
                         migration == null ? 0 : migration.expansion().layout().value());
-        return move == null ? ordinary : MoveValues.addTo(ordinary, keys, move);
+        SqlTemplate checking = ordinary.with(
+                "checkAtOnce", waitsWithDeferredRules() ? ordinary.render("codegen/mirror/pending#check_at_once") : "");
+        return move == null ? checking : MoveValues.addTo(checking, keys, move);
+    }
+
+    private boolean waitsWithDeferredRules() {
+        return !swapped()
+                && newTables().stream()
+                        .anyMatch(table -> !table.table().deferredConstraints().isEmpty());
     }
 
     /** Adds the expressions that go around our own writes. Without a second layout in this database they do nothing. */

@@ -130,6 +130,7 @@ TG_NAME <> 'switchback_moved_stray_delete'
            LATERAL (SELECT (${newKey}).*) k, LATERAL (SELECT epoch, open FROM ${state}.fences WHERE slice = ${sliceOfK} OFFSET 0) f
       WHERE ${sameIdentity} AND (${keyOfK}) IS NOT NULL AND NOT EXISTS (SELECT FROM old_rows OFFSET 1) AND NOT (${unadmitted});
       IF FOUND THEN
+${checkAtOnce}
         k := _found._key;
         _old_side := _found._old_side;
 ${noteOldSide}

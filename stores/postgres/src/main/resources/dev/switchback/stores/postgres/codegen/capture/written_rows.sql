@@ -4,6 +4,7 @@
   IF (_alone OR concat(current_setting(${lastNote}, true)) = '' AND ${code}.only_old_under_way())
      AND NOT starts_with(TG_NAME, 'switchback_moved_') THEN
     _ignored := pg_advisory_xact_lock_shared(${fenceLock});
+${checkAtOnce}
     DECLARE
       _at ${addressType};
       _row record;

@@ -51,6 +51,12 @@ SELECT type, plain, definition, (pg_identify_object('pg_class'::regclass, index,
        ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = indrelid AND attnum = ANY (indkey[0:indnkeyatts - 1])) AS columns
 FROM rule LEFT JOIN pg_index ON indexrelid = index
 
+-- name: parts_of_index
+-- An index and those of its table's partitions as rules, each before the one that it is a part of.
+SELECT (pg_identify_object('pg_class'::regclass, indrelid, 0)).identity AS relation,
+       CASE WHEN EXISTS (SELECT FROM pg_constraint WHERE conindid = relid AND contype = 'u') THEN 'constraint' ELSE 'index' END AS kind, relname AS name
+FROM pg_partition_tree(?::regclass) JOIN pg_index ON indexrelid = relid JOIN pg_class c ON c.oid = relid ORDER BY level DESC, 1
+
 -- name: with_columns
 SELECT r.*, ${columns} FROM (
 ${record}

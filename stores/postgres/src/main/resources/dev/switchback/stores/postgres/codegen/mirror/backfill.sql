@@ -5,6 +5,7 @@
 CREATE FUNCTION ${code}.enter_mirror() RETURNS boolean LANGUAGE plpgsql AS $switchback$
 BEGIN
   PERFORM pg_advisory_xact_lock_shared(${structureLock});
+${checkAtOnce}
   RETURN EXISTS (SELECT FROM ${state}.mirror WHERE layout = ${mirror});
 END $switchback$;
 

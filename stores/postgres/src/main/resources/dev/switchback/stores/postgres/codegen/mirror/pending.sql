@@ -24,9 +24,15 @@ set_config(${underWay}, split_part(_outer, '|', 1), true)
     _ignored := ${code}.mirror_noted(${mayPostpone});
   END IF;
 
+-- name: check_at_once
+  -- Left to the commit, a rule of a table that waits for its name would fail a valid write, where it must make a misfit.
+  EXECUTE coalesce((SELECT 'SET CONSTRAINTS ' || string_agg(format('%s.%I', connamespace::regnamespace, conname), ', ') || ' IMMEDIATE'
+                    FROM pg_constraint WHERE conrelid = ANY (${newTables}) AND condeferred AND contype IN ('p', 'u', 'x')), '');
+
 -- name: begin_request
 -- Our triggers skip a routed write, so they cannot tell its side. That matters only if a trigger of the user's writes a new table.
     _ignored := ${holdMirror};
+${checkAtOnce}
     IF NOT (${isPlain}) THEN
       _shared_only := ${code}.keeping_new_rows(${requestedKeys}, ${requestedRecords});
     END IF;
