@@ -19,7 +19,6 @@ import java.util.stream.Stream;
 final class TransactionForms {
     static final String INNER_COMMIT = "CALL with a commit";
     static final String BLOCKLESS_DDL = "DDL that takes no block";
-    static final String CHAIN = "COMMIT AND CHAIN";
 
     private static final String COPY = "COPY notes (id) FROM STDIN";
     private static final String FAIL = "SELECT 1/0";
@@ -132,7 +131,7 @@ final class TransactionForms {
                 "a write to another table too",
                 all(insert(), "INSERT INTO own VALUES (" + lastId + ")"),
                 "SELECT count(*) FROM own WHERE id = " + lastId);
-        simple(CHAIN, "BEGIN", insert(), "COMMIT AND CHAIN", "ROLLBACK");
+        simple("COMMIT AND CHAIN", "BEGIN", insert(), "COMMIT AND CHAIN", "ROLLBACK");
     }
 
     private int nextId() {

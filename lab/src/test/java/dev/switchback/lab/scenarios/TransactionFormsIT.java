@@ -55,8 +55,7 @@ class TransactionFormsIT extends PortScenario {
             for (Form form : forms) {
                 String what = form.name() + ", " + mode;
                 List<String> replies = play(form, port());
-                boolean refused = form.name().equals(TransactionForms.CHAIN)
-                        || (form.name().equals(TransactionForms.BLOCKLESS_DDL) && authority() == Side.NEW)
+                boolean refused = (form.name().equals(TransactionForms.BLOCKLESS_DDL) && authority() == Side.NEW)
                         || (form.name().equals(TransactionForms.INNER_COMMIT) && authority() == Side.NEW);
                 List<List<String>> stored = new ArrayList<>();
                 for (Side side : written) {

@@ -8,10 +8,18 @@ import java.util.List;
  *
  * @param modes such as {@code read only}, with no two that say different things of one matter
  * @param hasFailed the port refused that first statement, so no server knows that the block has failed
+ * @param inherited the modes that it got by AND CHAIN. A failure undoes all others.
  */
-record Block(boolean isOpen, List<String> modes, boolean hasFailed) {
-    static final Block NONE = new Block(false, List.of(), false);
-    static final Block FAILED = new Block(true, List.of(), true);
+record Block(boolean isOpen, List<String> modes, boolean hasFailed, List<String> inherited) {
+    static final Block NONE = new Block(false, List.of(), false, List.of());
+
+    static Block chainedWith(List<String> modes) {
+        return new Block(true, modes, false, modes);
+    }
+
+    Block failed() {
+        return new Block(true, inherited, true, inherited);
+    }
 
     Block begun(List<String> moreModes) {
         List<String> all = new ArrayList<>(modes);
@@ -19,7 +27,7 @@ record Block(boolean isOpen, List<String> modes, boolean hasFailed) {
             all.removeIf(earlier -> matterOf(earlier).equals(matterOf(mode)));
             all.add(mode);
         }
-        return new Block(true, all, false);
+        return new Block(true, all, false, inherited);
     }
 
     private static String matterOf(String mode) {
@@ -41,7 +49,13 @@ record Block(boolean isOpen, List<String> modes, boolean hasFailed) {
         return modes.stream().anyMatch(mode -> matterOf(mode).equals(matter));
     }
 
-    String beginSql() {
-        return modes.isEmpty() ? "BEGIN" : "BEGIN " + String.join(", ", modes);
+    List<String> beginSql() {
+        if (inherited.isEmpty()) {
+            return List.of(modes.isEmpty() ? "BEGIN" : "BEGIN " + String.join(", ", modes));
+        }
+        return List.of(
+                "BEGIN " + String.join(", ", inherited),
+                "COMMIT AND CHAIN",
+                "SET TRANSACTION " + String.join(", ", modes));
     }
 }

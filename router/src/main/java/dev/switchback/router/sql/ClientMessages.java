@@ -105,7 +105,9 @@ final class ClientMessages implements MessageReader.Policy {
             return message;
         }
         query = new Query(message);
-        return query.nextPiece();
+        return query.commitsMidway()
+                ? new Message(Frontend.QUERY, message.bytes(), true, Statement.of(Statement.Kind.SCRIPT))
+                : query.nextPiece();
     }
 
     /** Past the rest of a simple query, as the data of its COPY comes. */
@@ -228,6 +230,10 @@ final class ClientMessages implements MessageReader.Policy {
             StatementCutter.Piece first = cutter.next();
             this.upcoming =
                     first != null ? first : new StatementCutter.Piece(Statement.of(Statement.Kind.BARE), sql.length());
+        }
+
+        boolean commitsMidway() {
+            return upcoming != null && upcoming.end() < sql.length() && cutter.commitsMidway();
         }
 
         Message nextPiece() {

@@ -249,8 +249,8 @@ final class Conversation implements Transactions.Host {
 
     private void serve(Message message, Statement statement) {
         boolean runs = runs(message);
-        boolean worksInFailedBlock = statement.kind() == Kind.COMMIT
-                || statement.kind() == Kind.ROLLBACK
+        boolean worksInFailedBlock = statement.kind().endsBlock()
+                || statement.kind() == Kind.SCRIPT
                 || (statement.kind().isControl() && message.type() == Frontend.DESCRIBE);
         boolean isOurs = statement.kind().isControl() || (runs && prepared.dropsUnsent(statement));
         Upstream server = seat.server();
@@ -271,6 +271,13 @@ final class Conversation implements Transactions.Host {
         } else if (server == null || entry == null) {
             inbox.giveBack(message);
             findStore();
+        } else if (statement.kind() == Kind.SCRIPT) {
+            accept(message, false);
+            pause();
+            SyntaxCheck.run(message.textAt(message.body()), server, open, mistake -> {
+                mistake.ifPresent(transactions::refuse);
+                resume();
+            });
         } else if (transactions.awaitsDefaultModes(server, entry)) {
             inbox.giveBack(message);
         } else {

@@ -3,6 +3,7 @@ package dev.switchback.router.sql;
 import dev.switchback.pgwire.Diagnostic;
 import dev.switchback.pgwire.SqlState;
 import dev.switchback.router.sql.Statement.Kind;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -32,8 +33,9 @@ final class Opening {
         // With no move its reads wait for nothing, so it must have that snapshot before one can start.
         boolean letsGo = block.readsOneSnapshot()
                 && (entry.mode() == Entry.Mode.OLD || (entry.mode() == Entry.Mode.ALONE && first != Kind.SETUP));
-        server.run(transaction.isWatched ? Alibi.BEGIN_WATCHED : block.beginSql())
-                .onFailure(failed);
+        for (String begin : transaction.isWatched ? List.of(Alibi.BEGIN_WATCHED) : block.beginSql()) {
+            server.run(begin).onFailure(failed);
+        }
         if (transaction.isWatched) {
             Alibi.preferIndexes(server, failed);
         }

@@ -25,9 +25,8 @@ final class PortErrors {
                     SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type")
             .withRoutine("RevalidateCachedQuery");
 
-    static final Diagnostic UNSUPPORTED_ENDING = of(
-            SqlState.FEATURE_NOT_SUPPORTED,
-            "the port takes a plain COMMIT or ROLLBACK, and neither AND CHAIN nor a two-phase commit");
+    static final Diagnostic UNSUPPORTED_ENDING =
+            of(SqlState.FEATURE_NOT_SUPPORTED, "the port takes no two-phase commit");
     static final Diagnostic STORE_LOST =
             of(SqlState.CONNECTION_FAILURE, "the connection to the store was lost; the transaction had no effect");
     static final Diagnostic NOT_VOUCHED = of(
@@ -52,6 +51,11 @@ final class PortErrors {
         return of(
                 cause instanceof SqlRefusal refusal ? refusal.sqlState() : SqlState.CANNOT_CONNECT_NOW,
                 String.valueOf(cause.getMessage()).replaceFirst("^switchback: ", ""));
+    }
+
+    static Diagnostic chainInNoBlock(String verb) {
+        return Diagnostic.error(
+                SqlState.NO_ACTIVE_SQL_TRANSACTION, verb + " AND CHAIN can only be used in transaction blocks");
     }
 
     static Diagnostic unknownOutcome(String why) {

@@ -3,7 +3,6 @@ package dev.switchback.router.sql;
 import dev.switchback.pgwire.Backend;
 import dev.switchback.pgwire.Frontend;
 import dev.switchback.pgwire.Wire;
-import dev.switchback.router.sql.Statement.Kind;
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +37,9 @@ final class StandIn {
             default -> {
                 switch (statement.kind()) {
                     case BEGIN -> transactions.begin(statement);
-                    case COMMIT, ROLLBACK -> transactions.end(statement.kind() == Kind.COMMIT);
+                    case COMMIT, ROLLBACK -> transactions.end(statement.kind().commits(), Block.NONE);
+                    case COMMIT_AND_CHAIN, ROLLBACK_AND_CHAIN ->
+                        transactions.chain(statement.kind().commits());
                     case DEALLOCATE -> inTurn(() -> replies.complete("DEALLOCATE"), undo);
                     default -> transactions.refuse(PortErrors.UNSUPPORTED_ENDING);
                 }

@@ -47,12 +47,28 @@ record Statement(
         BEGIN,
         COMMIT,
         ROLLBACK,
+        COMMIT_AND_CHAIN,
+        ROLLBACK_AND_CHAIN,
+        /** A whole simple query, ahead of its pieces. See {@link SyntaxCheck}. */
+        SCRIPT,
         /** It would end the transaction in a way that the port cannot see through. */
         UNSUPPORTED;
 
         /** The port does these itself, so a server never sees them. */
         boolean isControl() {
-            return this == BEGIN || this == COMMIT || this == ROLLBACK || this == UNSUPPORTED;
+            return this == BEGIN || endsBlock() || this == UNSUPPORTED;
+        }
+
+        boolean endsBlock() {
+            return this == COMMIT || this == ROLLBACK || chains();
+        }
+
+        boolean commits() {
+            return this == COMMIT || this == COMMIT_AND_CHAIN;
+        }
+
+        boolean chains() {
+            return this == COMMIT_AND_CHAIN || this == ROLLBACK_AND_CHAIN;
         }
 
         boolean mayTouchRows() {

@@ -5,6 +5,7 @@ import dev.switchback.router.sql.Statement.Kind;
 import java.nio.CharBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -30,7 +31,7 @@ final class StatementCutter {
     private static final Set<String> ENCODINGS_THAT_HIDE_ASCII =
             Set.of("SJIS", "SHIFT_JIS_2004", "BIG5", "GBK", "GB18030", "UHC", "JOHAB");
     private static final Set<String> MAY_EXECUTE = Set.of("execute", "explain", "create");
-    private static final Pattern PLAIN_END = Pattern.compile("\\w+(?: work| transaction)?(?: and no chain)?");
+    private static final Pattern END = Pattern.compile("\\w+(?: work| transaction)?(?: and(?: no)? chain)?");
 
     /** @param end where it ends in the text. It starts where the one before it ended. */
     record Piece(Statement statement, int end) {}
@@ -102,6 +103,20 @@ final class StatementCutter {
         return kind == null ? null : finishRun(length, null);
     }
 
+    /** Whether something that a server has to parse follows a commit. It reads the text by itself. */
+    boolean commitsMidway() {
+        StatementCutter ahead = new StatementCutter(readable, "", standardStrings, new SessionClues(Map.of()));
+        boolean hasCommitted = false;
+        for (Piece piece = ahead.next(); piece != null; piece = ahead.next()) {
+            Kind next = piece.statement().kind();
+            if (hasCommitted && !next.isControl()) {
+                return true;
+            }
+            hasCommitted |= next.commits();
+        }
+        return false;
+    }
+
     private @Nullable SqlPrepare preparation() {
         SqlLexer again = new SqlLexer(CharBuffer.wrap(readable, statementStart, position), standardStrings);
         return SqlPrepare.in(CharBuffer.wrap(sql, statementStart, position), again, null)
@@ -153,8 +168,8 @@ final class StatementCutter {
         return switch (words.getFirst()) {
             case "begin" -> beginning("BEGIN");
             case "start" -> beginning("START TRANSACTION");
-            case "commit", "end" -> ending(Kind.COMMIT);
-            case "rollback", "abort" -> ending(Kind.ROLLBACK);
+            case "commit", "end" -> ending(Kind.COMMIT, Kind.COMMIT_AND_CHAIN);
+            case "rollback", "abort" -> ending(Kind.ROLLBACK, Kind.ROLLBACK_AND_CHAIN);
             case "prepare" -> preparesTransaction() ? Statement.of(Kind.UNSUPPORTED) : null;
             default -> null;
         };
@@ -183,12 +198,11 @@ final class StatementCutter {
                         .toList();
     }
 
-    private @Nullable Statement ending(Kind plain) {
-        if (words.size() == 1 || PLAIN_END.matcher(String.join(" ", words)).matches()) {
-            return Statement.of(plain);
+    private @Nullable Statement ending(Kind plain, Kind chained) {
+        if (words.size() == 1 || END.matcher(String.join(" ", words)).matches()) {
+            return Statement.of(words.contains("chain") && !words.contains("no") ? chained : plain);
         }
-        boolean chains = words.contains("and") && words.getLast().equals("chain");
-        return chains || words.get(1).equals("prepared") ? Statement.of(Kind.UNSUPPORTED) : null;
+        return words.get(1).equals("prepared") ? Statement.of(Kind.UNSUPPORTED) : null;
     }
 
     private void addToRun() {

@@ -278,8 +278,20 @@ final class Transactions {
         });
     }
 
-    /** The client's COMMIT or ROLLBACK. */
-    void end(boolean commits) {
+    /** The client's COMMIT or ROLLBACK AND CHAIN. The next block reaches a server with its first statement, as any does. */
+    void chain(boolean commits) {
+        if (!block.isOpen()) {
+            refuse(PortErrors.chainInNoBlock(commits ? TransactionEnd.COMMIT : TransactionEnd.ROLLBACK));
+        } else if (open == null) {
+            end(commits, Block.chainedWith(block.modes()));
+        } else {
+            host.pause();
+            Chain.askModes(open.server, replies, host, (hadFailed, next) -> end(commits && !hadFailed, next));
+        }
+    }
+
+    /** The client's COMMIT or ROLLBACK. Unless that fails, the client is then in the block that is given. */
+    void end(boolean commits, Block next) {
         Runnable warn = () -> {
             if (!block.isOpen()) {
                 replies.notice(PortErrors.IN_NO_BLOCK);
@@ -288,7 +300,7 @@ final class Transactions {
         if (open == null) {
             warn.run();
             replies.complete(commits && !block.hasFailed() ? TransactionEnd.COMMIT : TransactionEnd.ROLLBACK);
-            block = Block.NONE;
+            block = next;
             return;
         }
         host.pause();
@@ -296,6 +308,7 @@ final class Transactions {
         transaction.server.inTurn(warn, null);
         TransactionEnd ending = ending(transaction, false, host::resume, tag -> {
             if (tag != null) {
+                block = next;
                 replies.complete(tag);
             }
             host.resume();
@@ -310,7 +323,7 @@ final class Transactions {
     /** An error of the port's own, which fails the transaction as a server's would. */
     void refuse(Diagnostic error) {
         if (open == null) {
-            block = block.isOpen() ? Block.FAILED : block;
+            block = block.isOpen() ? block.failed() : block;
             host.report(error);
         } else {
             open.server.inTurn(() -> host.report(error), null);

@@ -210,6 +210,14 @@ final class Upstream extends ChannelInboundHandlerAdapter implements MessageRead
         return answer;
     }
 
+    /** Neither runs it nor keeps it. */
+    Answer parseOnly(CharSequence sql) {
+        closeOwn();
+        Answer answer = parse(OWN, sql, List.of());
+        closeOwn();
+        return answer;
+    }
+
     private void closeOwn() {
         Frontend.close(out(), Frontend.PORTAL, OWN);
         expect(Frontend.CLOSE, new Answer(), null, null);

@@ -24,6 +24,21 @@ class LikeAServerTest extends PortFixture {
     private static final List<String> MODES = List.of("ALONE", "OLD", "NEW");
     private static final List<String> CONTROL = List.of(
             "BEGIN", "start transaction read write", "COMMIT", "/* ; */ end work", "ROLLBACK", "abort and no chain");
+    private static final List<String> AROUND_A_CHAIN = List.of(
+            "BEGIN",
+            "BEGIN ISOLATION LEVEL SERIALIZABLE",
+            "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY, DEFERRABLE",
+            "COMMIT AND CHAIN",
+            "end work and chain",
+            "ROLLBACK AND CHAIN",
+            "COMMIT",
+            "SELECT (1 / (count(*) * 0))::text FROM notes",
+            "INSERT INTO notes SELECT count(*) FROM notes",
+            "INSERT INTO late VALUES (1)",
+            "SELECT concat(current_setting('transaction_isolation'), current_setting('transaction_read_only'),"
+                    + " current_setting('transaction_deferrable'))");
+    private static final List<String> INSIDE_A_CHAIN =
+            List.of("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ", "SAVEPOINT a", "SHOW transaction_isolation");
 
     private record Request(String shown, Consumer<ByteBuf> messages) {}
 
@@ -111,6 +126,64 @@ class LikeAServerTest extends PortFixture {
         return new Request(shown.toString(), messages.andThen(SYNC));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"ALONE", "OLD", "NEW"})
+    void randomChains(String mode) {
+        Random random = new Random(1);
+        StandInStore plainStore = new StandInStore();
+        store.turn(mode);
+        List<String> history = new ArrayList<>();
+        try (RawClient through = client();
+                RawClient plain = new RawClient(StandInStore.PORT, plainStore.name)) {
+            String wanted = "I";
+            for (int count = 0; count < REQUESTS; count++) {
+                List<String> choices =
+                        !wanted.endsWith("I") && random.nextInt(4) == 0 ? INSIDE_A_CHAIN : AROUND_A_CHAIN;
+                String sql = choices.get(random.nextInt(choices.size()));
+                Consumer<ByteBuf> messages = random.nextBoolean() ? query(sql) : run(sql).andThen(SYNC);
+                wanted = plain.send(messages).read();
+                history.add(sql + "  => " + wanted);
+                assertThat(through.send(messages).read())
+                        .as(() -> String.join("\n", history.subList(Math.max(0, history.size() - 12), history.size())))
+                        .isEqualTo(wanted);
+            }
+        }
+        assertThat(store.ids()).isNotEmpty().isEqualTo(plainStore.ids());
+    }
+
+    @Test
+    void aChainGoesOnAcrossAHandoff() {
+        try (RawClient client = client()) {
+            client.ask("BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO notes VALUES (1); COMMIT AND CHAIN");
+            handOff("NEW");
+
+            assertThat(client.ask("INSERT INTO notes VALUES (2); COMMIT AND CHAIN; SHOW transaction_isolation"))
+                    .isEqualTo("C:INSERT 0 1 C:COMMIT T D:repeatable read C:SHOW Z:T");
+            assertThat(store.ids()).containsExactly("1", "2");
+        }
+        assertThat(router.calls).contains("land");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "BEGIN", "BEGIN; SAVEPOINT a", "BEGIN; SELECT 1", "BEGIN; SELECT 1 / 0"})
+    void aSyntaxErrorBehindACommitStopsTheWholeString(String before) {
+        StandInStore plainStore = new StandInStore();
+        String script = "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; INSERT INTO notes VALUES (1); COMMIT; ";
+        try (RawClient through = client();
+                RawClient plain = new RawClient(StandInStore.PORT, plainStore.name)) {
+            for (String sql : List.of(
+                    script + "SELEC 1",
+                    "INSERT INTO notes VALUES (2); COMMIT; SELECT 'open",
+                    script + "SELECT 1 FROM nowhere",
+                    "ROLLBACK; INSERT INTO notes VALUES (3); COMMIT; SELECT 1")) {
+                for (String request : List.of(before, sql, "ROLLBACK")) {
+                    assertThat(through.ask(request)).as(request).isEqualTo(plain.ask(request));
+                }
+                assertThat(store.ids()).as(sql).isEqualTo(plainStore.ids());
+            }
+        }
+    }
+
     @Test
     void aProcedureThatCommitsRunsOnceAndTellsItsNoticeOnce() {
         try (RawClient client = client()) {
@@ -177,7 +250,7 @@ class LikeAServerTest extends PortFixture {
     @Test
     void whatCannotBeSeenThroughFailsItsBlock() {
         try (RawClient client = client()) {
-            assertThat(client.ask("BEGIN; COMMIT AND CHAIN")).isEqualTo("C:BEGIN E:0A000 Z:E");
+            assertThat(client.ask("BEGIN; PREPARE TRANSACTION 'x'")).isEqualTo("C:BEGIN E:0A000 Z:E");
             assertThat(client.ask("SELECT 1")).isEqualTo("E:25P02 Z:E");
             assertThat(client.ask("COMMIT")).isEqualTo("C:ROLLBACK Z:I");
             assertThat(client.ask("BEGIN; INSERT INTO notes VALUES (1); PREPARE TRANSACTION U&'x'; COMMIT"))
