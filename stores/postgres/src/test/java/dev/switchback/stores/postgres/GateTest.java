@@ -148,6 +148,27 @@ class GateTest {
     }
 
     @Test
+    void aStartWaitsForASnapshotThatCouldNotSeeItsFences() throws Exception {
+        try (MoveRig move = MoveRig.ofGroup(SCHEMA);
+                PortSession port = new PortSession(move.old, "main");
+                ExecutorService threads = Executors.newSingleThreadExecutor()) {
+            port.begin("ISOLATION LEVEL REPEATABLE READ").run("SELECT 1");
+            Future<?> start = threads.submit(() -> move.start());
+            String waitsAtGate =
+                    "SELECT pid FROM pg_locks WHERE NOT granted AND relation::regclass::text LIKE '%.gate'";
+            while (!start.isDone() && move.old.texts(waitsAtGate).isEmpty()) {
+                Thread.sleep(5);
+            }
+
+            port.run("UPDATE people SET n = 1; COMMIT");
+
+            start.get();
+            assertThat(move.fill().next.getFirst().texts("SELECT DISTINCT n FROM people"))
+                    .containsExactly("1");
+        }
+    }
+
+    @Test
     void aHandoffWaitsForATransactionThatHasYetToWriteButNotForADump() throws SQLException {
         try (MoveRig move = new MoveRig(SCHEMA, PEOPLE).start().fill();
                 PortSession port = new PortSession(move.old, "main");

@@ -167,7 +167,10 @@ record MoveInstaller(DatasetShard datasetShard, Move move, LockAttempt attempt) 
         CodeSwap code = new CodeSwap(datasetShard.names());
         // A constraint trigger gets its guard by being dropped, which waits for readers too.
         LockMode mode = move.transplant().guardOld().contains("DROP TRIGGER") ? LockMode.EVERYONE : LockMode.WRITERS;
-        datasetShard.stepFrom(installed, move.transplant().withSequences(installed.tables()), mode, session -> {
+        List<String> locked = Stream.concat(
+                        datasetShard.gates().stream(), move.transplant().withSequences(installed.tables()).stream())
+                .toList();
+        datasetShard.stepFrom(installed, locked, mode, session -> {
             Keys keys = Keys.installed(session, datasetShard.names(), datasetShard.slicing());
             Blueprint blueprint = Blueprint.ofMove(session, move, keys, installed, old);
             if (!isKnown(blueprint.old().fields())
@@ -192,7 +195,7 @@ record MoveInstaller(DatasetShard datasetShard, Move move, LockAttempt attempt) 
             SpentCode spent = new SpentCode(datasetShard.names());
             datasetShard.keepFromAltering(session, installed.tables(), attempt);
             session.execute(code.describe(blueprint));
-            datasetShard.commitSwap(
+            datasetShard.commitSwapAtGate(
                     session,
                     installed.tables(),
                     move.transplant().sequenceNames(),

@@ -102,6 +102,31 @@ public record DatasetShard(Server server, Names names, Slicing slicing, int inde
         commitSwap(session, sequencesFirst(sequences, attempt), tables, mode, attempt, statements);
     }
 
+    /** The same for a step whose rows every later writer's snapshot must show. It waits for the port's open transactions. */
+    public void commitSwapAtGate(
+            Session session,
+            List<String> tables,
+            List<String> sequences,
+            LockMode mode,
+            LockAttempt attempt,
+            String statements) {
+        String locking =
+                Sql.join("", gates(session), gate -> "LOCK " + gate + " IN " + LockMode.WRITERS.sql + " MODE;");
+        commitSwap(session, locking + sequencesFirst(sequences, attempt), tables, mode, attempt, statements);
+    }
+
+    /** The views that the port's transactions lock first. */
+    public List<String> gates() {
+        try (Session session = server.brief()) {
+            return gates(session);
+        }
+    }
+
+    private List<String> gates(Session session) {
+        return session.texts(
+                "SELECT gate || '.gate' FROM (" + names.template().render("codegen/capture/gate#schemas") + ") g");
+    }
+
     /** The same, with statements that take other locks just before. */
     void commitSwap(
             Session session, String first, List<String> tables, LockMode mode, LockAttempt attempt, String statements) {
