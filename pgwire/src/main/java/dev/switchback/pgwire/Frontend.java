@@ -52,9 +52,9 @@ public final class Frontend {
         Wire.end(out, begun);
     }
 
-    public static void describe(ByteBuf out, String statement) {
+    public static void describe(ByteBuf out, char kind, String name) {
         int begun = Wire.begin(out, DESCRIBE);
-        Wire.end(Wire.writeText(out.writeByte(STATEMENT), statement), begun);
+        Wire.end(Wire.writeText(out.writeByte(kind), name), begun);
     }
 
     /** Its parameters and its results are in binary form. */

@@ -19,7 +19,7 @@ final class Answer {
     private @Nullable Diagnostic failure;
     private @Nullable Consumer<Diagnostic> onFailure;
     private @Nullable Consumer<Diagnostic> onNotice;
-    private @Nullable Shape shape;
+    private @Nullable Consumer<Part> described;
     private @Nullable Reader reader;
 
     /** Takes a result of any size as it comes, with its values as text. */
@@ -39,9 +39,9 @@ final class Answer {
         return reader != null;
     }
 
-    static Answer describing(Shape shape) {
+    static Answer describing(Consumer<Part> described) {
         Answer answer = new Answer();
-        answer.shape = shape;
+        answer.described = described;
         return answer;
     }
 
@@ -66,8 +66,8 @@ final class Answer {
     }
 
     void describe(Part description) {
-        if (shape != null) {
-            shape.take(description);
+        if (described != null) {
+            described.accept(description);
         } else if (reader != null && description.type() == Backend.ROW_DESCRIPTION) {
             reader.describe(description.body());
         }

@@ -55,6 +55,7 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Server
     private final long cancelKey;
 
     private volatile boolean loggedIn;
+    private long routeChangesTaken;
     private boolean readsLater;
     private boolean following;
     private boolean stopping;
@@ -67,6 +68,7 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Server
         this.sessions = sessions;
         this.credentials = credentials;
         this.cancelKey = cancelKey;
+        this.routeChangesTaken = sessions.routeChanges();
         this.database = sessions.databases().named(Wire.decoded(credentials.database()));
         this.loop = new Loop(client.eventLoop(), this::advance, this::fail);
         this.memory = new SessionMemory(sessions.room(), loop);
@@ -219,10 +221,13 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Server
 
     /** From any thread. */
     void routesChanged() {
-        loop.soon(() -> {
-            seat.routesChanged();
-            follow(false);
-        });
+        loop.soon(this::takeRoutes);
+    }
+
+    private void takeRoutes() {
+        routeChangesTaken = sessions.routeChanges();
+        seat.routesChanged();
+        follow(false);
     }
 
     /** An idle session meets no gate, so a listener would go deaf, and the server might die with state unread. */
@@ -338,7 +343,13 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Server
         if (closed) {
             ((ByteBuf) message).release();
         } else {
-            loop.run(() -> inbox.add((ByteBuf) message));
+            loop.run(() -> {
+                inbox.add((ByteBuf) message);
+                // The loop reads its sockets ahead of its tasks, so the news may still be in its queue.
+                if (routeChangesTaken != sessions.routeChanges()) {
+                    takeRoutes();
+                }
+            });
         }
     }
 

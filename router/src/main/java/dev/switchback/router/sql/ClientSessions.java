@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** A port's sessions, by their cancel keys, and what they share. */
 final class ClientSessions implements ClientLogin.Host {
@@ -32,6 +33,7 @@ final class ClientSessions implements ClientLogin.Host {
     private final Endpoints endpoints = new Endpoints();
     private final Map<Long, ClientSession> open = new ConcurrentHashMap<>();
     private final Map<List<String>, ToldTypes> toldTypes = new ConcurrentHashMap<>();
+    private final AtomicLong routeChanges = new AtomicLong();
     private volatile boolean stopping;
 
     ClientSessions(Databases databases, Map<String, String> passwords, Room room, Roster roster, SqlMetrics metrics) {
@@ -64,6 +66,16 @@ final class ClientSessions implements ClientLogin.Host {
 
     Collection<ClientSession> all() {
         return open.values();
+    }
+
+    /** How often the routes have changed. It grows before any session is told. */
+    long routeChanges() {
+        return routeChanges.get();
+    }
+
+    void routesChanged() {
+        routeChanges.incrementAndGet();
+        all().forEach(ClientSession::routesChanged);
     }
 
     void forget(long cancelKey) {

@@ -319,6 +319,7 @@ final class Conversation implements Transactions.Host {
         if (message.type() == Frontend.QUERY || message.type() == Frontend.BIND) {
             programTypes.watch(message, prepared.textOf(message), server);
         } else if (message.type() == Frontend.EXECUTE) {
+            programTypes.watchRun(message, server);
             NumbersInValues ofRows = prepared.renumberingOf(message);
             if (ofRows != null) {
                 server.inTurn(() -> renumbering = ofRows, null);

@@ -18,6 +18,7 @@ final class HeldCursor implements Answer.Reader {
     private static final int COPIES = 3;
 
     private static final String TYPE_TEXT = SqlFile.named("type_text.sql");
+    private static final String EXACT_TEXT = SqlFile.named("exact_text.sql");
     private static final int ROWS_AT_ONCE = 2000;
     private static final int TEXT_OID = 25;
     private static final int ARRAY_LENGTH_AT = 12;
@@ -76,6 +77,7 @@ final class HeldCursor implements Answer.Reader {
     }
 
     private void fetch(Upstream server, Consumer<Boolean> then) {
+        server.run(EXACT_TEXT);
         Answer some = server.run("FETCH FORWARD " + ROWS_AT_ONCE + " FROM " + name, List.of(), Answer.passedTo(this));
         server.whenQuiet(() -> {
             if (!some.succeeded() || bytes > MOST_BYTES) {
@@ -145,6 +147,7 @@ final class HeldCursor implements Answer.Reader {
         }
         String query = columns.isEmpty() ? "FROM pg_catalog.generate_series(1, " + rows + ")" : shown.toString();
         next.run("BEGIN");
+        next.run(EXACT_TEXT);
         next.run("DECLARE " + name + " " + options + " CURSOR WITH HOLD FOR SELECT " + query, arrays, new Answer());
         next.run(TransactionEnd.COMMIT);
         return next.run("MOVE FORWARD " + position + " IN " + name);

@@ -18,6 +18,10 @@ import org.jspecify.annotations.Nullable;
  */
 record NumbersInValues(
         Map<Integer, Entry.Container> containers, Entry entry, IntUnaryOperator renumber, boolean isToServer) {
+    /** The types record and record[]. */
+    static final Map<Integer, Entry.Container> ANONYMOUS =
+            Map.of(2249, Entry.Container.COMPOSITE, 2287, Entry.Container.ARRAY);
+
     private static final int DEEPEST = 32;
 
     /** Gives a Bind with the present server's numbers. The client's own is left as it is. */
@@ -63,7 +67,7 @@ record NumbersInValues(
         }
         Map<Integer, Entry.Container> containers = new HashMap<>(0);
         typesByPlace.forEach((place, type) -> {
-            Entry.Container container = entry.containerOf(type);
+            Entry.Container container = containerOf(type, entry);
             if (container != null && binary.get(count == 1 ? 0 : place)) {
                 containers.put(place, container);
             }
@@ -103,6 +107,10 @@ record NumbersInValues(
         int before = value.readInt();
         int after = renumber.applyAsInt(before);
         value.setInt(value.readerIndex() - Integer.BYTES, after);
-        return entry.containerOf(isToServer ? after : before);
+        return containerOf(isToServer ? after : before, entry);
+    }
+
+    private static Entry.@Nullable Container containerOf(int type, Entry entry) {
+        return TypeNumbers.isUsers(type) ? entry.containerOf(type) : ANONYMOUS.get(type);
     }
 }

@@ -9,10 +9,12 @@ import dev.switchback.pgwire.Part;
 import dev.switchback.pgwire.Wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -20,18 +22,26 @@ import org.jspecify.annotations.Nullable;
 final class ProgramTypes {
     private static final int LONGEST_BYTES = 1 << 10;
 
-    // The catalog pg_type, and its columns oid and typarray.
-    private static final int CATALOG = 1247;
-    private static final int OWN_NUMBER = 1;
-    private static final int ARRAYS_NUMBER = 15;
+    // The types oid and oid[].
+    private static final int NUMBER = 26;
+    private static final int NUMBERS = 1028;
 
-    private static final int BYTES_AFTER_ORIGIN = 12;
+    /** What a RowDescription has of a column between its name and its type, and between that and its format. */
+    private static final int BYTES_BESIDE_TYPE = 6;
+
+    /** In the binary form of an array with one dimension. */
+    private static final int ARRAY_HEADER_BYTES = 20;
+
+    private static final Pattern DIGITS = Pattern.compile("\\d+");
     private static final Pattern BY_NAME = Pattern.compile(
             "(?is)from\\s+(?:pg_catalog\\.)?pg_type\\b.*\\bwhere\\b.*(?:\\btypname\\s*=|\\boid\\s*=\\s*(?:to_regtype|\\S+::regtype))");
 
-    /** Its answer has numbers that cannot be told from others. */
+    /** Drivers that ask for this much do so on each connection. */
     private static final Pattern OTHER_CATALOG =
             Pattern.compile("(?i)\\bpg_(?!type\\b|namespace\\b|catalog\\b)|typelem|typbasetype");
+
+    /** @param isForProgram its answer may be kept for other connections */
+    private record Question(String portal, boolean isForProgram) {}
 
     /** Asked only after the login, so that a stranger leaves nothing behind. */
     private final Supplier<ToldTypes> told;
@@ -41,8 +51,11 @@ final class ProgramTypes {
     /** Drivers differ in which parameters they log in with. */
     private final String program;
 
-    private final BitSet numberColumns = new BitSet(0);
-    private boolean isAsking;
+    /** By their places in the answer that is coming. */
+    private final Map<Integer, UnaryOperator<byte[]>> numberColumns = new HashMap<>(0);
+
+    private @Nullable Question bound;
+    private @Nullable Question answered;
     private boolean hasNews;
 
     ProgramTypes(Supplier<ToldTypes> told, TypeNumbers types, Credentials login) {
@@ -76,31 +89,55 @@ final class ProgramTypes {
         told.get().of(program).forEach(types::keep);
     }
 
-    /**
-     * Before a query or a Bind is sent. A driver that binds parameters may read in binary form, and asks on each connection unless it is
-     * Django's, for hstore. So it is left with the store's own numbers for all else.
-     */
+    /** Before a query or a Bind is sent. */
     void watch(Message message, @Nullable CharSequence sql, Upstream server) {
-        if (sql == null
-                || message.bytes().length > LONGEST_BYTES
-                || sql.length() > LONGEST_BYTES
-                || !sql.toString().contains("typarray")) {
-            return;
-        }
-        if (BY_NAME.matcher(sql).find()
-                && !OTHER_CATALOG.matcher(sql).find()
-                && (message.type() == Frontend.QUERY || new String(message.bytes(), ISO_8859_1).contains("hstore"))) {
-            server.inTurn(() -> isAsking = true, null);
+        Question question = sql == null ? null : questionIn(message, sql);
+        if (message.type() == Frontend.BIND) {
+            bound = question;
+        } else if (question != null) {
+            server.inTurn(() -> answered = question, null);
         }
     }
 
+    /** Before an Execute is sent. Its client may have had the columns described long ago. */
+    void watchRun(Message execute, Upstream server) {
+        Question question = bound;
+        if (question != null && question.portal().equals(Wire.readText(execute.body()))) {
+            server.describePortal(question.portal(), description -> {
+                        answered = question;
+                        findNumberColumns(description.body());
+                    })
+                    .onFailure(server::failClient);
+        }
+    }
+
+    /**
+     * Only a driver asks for a type's array or element too. Anyone else may go on to use the number in SQL. A driver that binds parameters
+     * asks on each connection unless it is Django's, for hstore. It may read in binary form, so its later sessions get the store's own numbers.
+     */
+    private static @Nullable Question questionIn(Message message, CharSequence sql) {
+        if (message.bytes().length > LONGEST_BYTES || sql.length() > LONGEST_BYTES) {
+            return null;
+        }
+        String text = sql.toString();
+        if (!(text.contains("typarray") || text.contains("typelem"))
+                || !BY_NAME.matcher(text).find()) {
+            return null;
+        }
+        boolean isSimple = message.type() == Frontend.QUERY;
+        return new Question(
+                isSimple ? "" : Wire.readText(message.body()),
+                !OTHER_CATALOG.matcher(text).find()
+                        && (isSimple || new String(message.bytes(), ISO_8859_1).contains("hstore")));
+    }
+
     void endResult() {
-        isAsking = false;
+        answered = null;
         numberColumns.clear();
     }
 
     Part toClient(Part reply) {
-        if (isAsking && reply.type() == Backend.ROW_DESCRIPTION) {
+        if (answered != null && reply.type() == Backend.ROW_DESCRIPTION) {
             findNumberColumns(reply.body());
         }
         boolean hasNumbers =
@@ -111,11 +148,13 @@ final class ProgramTypes {
     private void findNumberColumns(ByteBuf description) {
         int count = Wire.readCount(description);
         for (int at = 0; at < count; at++) {
-            int table = Wire.skipText(description).readInt();
-            int column = description.readShort();
-            boolean isText =
-                    description.skipBytes(BYTES_AFTER_ORIGIN - Short.BYTES).readShort() == 0;
-            numberColumns.set(at, isText && table == CATALOG && (column == OWN_NUMBER || column == ARRAYS_NUMBER));
+            int type = Wire.skipText(description).skipBytes(BYTES_BESIDE_TYPE).readInt();
+            boolean isText = description.skipBytes(BYTES_BESIDE_TYPE).readShort() == 0;
+            if (type == NUMBER) {
+                numberColumns.put(at, isText ? this::tellInText : this::tellInBinary);
+            } else if (type == NUMBERS) {
+                numberColumns.put(at, isText ? this::tellInText : this::tellInBinaryArray);
+            }
         }
     }
 
@@ -126,20 +165,44 @@ final class ProgramTypes {
             if (value == null) {
                 row.writeInt(-1);
             } else {
-                byte[] shown = numberColumns.get(at)
-                        ? tell(new String(value, ISO_8859_1)).getBytes(ISO_8859_1)
-                        : value;
+                byte[] shown =
+                        numberColumns.getOrDefault(at, UnaryOperator.identity()).apply(value);
                 row.writeInt(shown.length).writeBytes(shown);
             }
         }
         return new Part(Backend.DATA_ROW, row.setInt(1, row.writerIndex() - 1), true, true);
     }
 
-    private String tell(String inStore) {
-        int number = Integer.parseUnsignedInt(inStore);
+    private byte[] tellInText(byte[] value) {
+        return DIGITS.matcher(new String(value, ISO_8859_1))
+                .replaceAll(number -> Integer.toUnsignedString(tell(Integer.parseUnsignedInt(number.group()))))
+                .getBytes(ISO_8859_1);
+    }
+
+    private byte[] tellInBinary(byte[] value) {
+        ByteBuf number = Unpooled.wrappedBuffer(value);
+        return number.setInt(0, tell(number.getInt(0))).array();
+    }
+
+    private byte[] tellInBinaryArray(byte[] value) {
+        ByteBuf array = Unpooled.wrappedBuffer(value);
+        array.skipBytes(array.getInt(0) == 1 ? ARRAY_HEADER_BYTES : value.length);
+        while (array.isReadable()) {
+            if (array.readInt() == Integer.BYTES) {
+                int at = array.readerIndex();
+                array.setInt(at, tell(array.readInt()));
+            }
+        }
+        return value;
+    }
+
+    private int tell(int number) {
         String name = types.names().get(number);
         int shown = types.toClient(number);
-        hasNews |= name != null && told.get().note(program, name, shown);
-        return Integer.toUnsignedString(shown);
+        hasNews |= name != null
+                && answered != null
+                && answered.isForProgram()
+                && told.get().note(program, name, shown);
+        return shown;
     }
 }

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** What a prepared statement takes and gives, as one server described it. */
 final class Shape {
@@ -28,7 +27,7 @@ final class Shape {
 
     private final Map<Integer, String> typeNames;
     private final List<Integer> parameterTypes = new ArrayList<>(0);
-    /** These have other numbers on another server, so the digest has only their places. */
+    /** These have other numbers on another server, so the digest has only their places. Anonymous records may hold such. */
     private final List<Integer> usersColumnTypes = new ArrayList<>(0);
 
     private final List<Integer> usersColumnPlaces = new ArrayList<>(0);
@@ -59,7 +58,7 @@ final class Shape {
             int modifier = body.skipBytes(LENGTH_BYTES).readInt();
             body.skipBytes(FORMAT_BYTES);
             boolean isUsers = TypeNumbers.isUsers(type);
-            if (isUsers) {
+            if (isUsers || NumbersInValues.ANONYMOUS.containsKey(type)) {
                 usersColumnTypes.add(type);
                 usersColumnPlaces.add(place);
             }
@@ -93,7 +92,7 @@ final class Shape {
 
     /** Whether it has any of the user's types, under another store's numbers. */
     boolean hasTypesFromElsewhere(Map<Integer, String> namesHere) {
-        return Stream.concat(parameterTypes.stream(), usersColumnTypes.stream()).anyMatch(TypeNumbers::isUsers)
+        return (!usersColumnTypes.isEmpty() || parameterTypes.stream().anyMatch(TypeNumbers::isUsers))
                 && !typeNames.equals(namesHere);
     }
 

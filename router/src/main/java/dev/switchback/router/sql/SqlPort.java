@@ -83,7 +83,7 @@ public final class SqlPort {
                     "cannot take SQL on " + options.listen() + ": "
                             + bound.cause().getMessage());
         }
-        databases.watch(() -> sessions.all().forEach(ClientSession::routesChanged));
+        databases.watch(sessions::routesChanged);
         Gauge.builder("switchback.router.sql.sessions", () -> sessions.all().size())
                 .register(registry);
         return new SqlPort(loops, bound.channel(), sessions);

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One server connection, which carries the client's messages and the port's own statements between them. */
@@ -165,8 +166,16 @@ final class Upstream extends ChannelInboundHandlerAdapter implements MessageRead
     }
 
     Answer describe(String statement, Shape into) {
-        Answer answer = Answer.describing(into);
-        Frontend.describe(out(), statement);
+        Answer answer = Answer.describing(into::take);
+        Frontend.describe(out(), Frontend.STATEMENT, statement);
+        expect(Frontend.DESCRIBE, answer, null, null);
+        return answer;
+    }
+
+    /** Tells the RowDescription, if there is one. */
+    Answer describePortal(String portal, Consumer<Part> described) {
+        Answer answer = Answer.describing(described);
+        Frontend.describe(out(), Frontend.PORTAL, portal);
         expect(Frontend.DESCRIBE, answer, null, null);
         return answer;
     }
@@ -201,7 +210,7 @@ final class Upstream extends ChannelInboundHandlerAdapter implements MessageRead
         Frontend.bind(out(), OWN, OWN, bound, answer.isPassedOn());
         expect(Frontend.BIND, answer, null, null);
         if (answer.isPassedOn()) {
-            Frontend.describe(out(), OWN);
+            Frontend.describe(out(), Frontend.STATEMENT, OWN);
             expect(Frontend.DESCRIBE, answer, null, null);
         }
         Frontend.execute(out(), OWN);

@@ -49,10 +49,24 @@ class HeldCursorsTest extends PortFixture {
                 "FETCH 2200 FROM c");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            DateStyle = 'SQL, DMY'  | '2020-02-03 04:05Z'::timestamptz
+            DateStyle = 'SQL, YMD'  | '2020-02-03'::date
+            extra_float_digits = -5 | 1::float8 / 3
+            array_nulls = off       | ARRAY['a', NULL]""")
+    void alsoWhereTheSessionWouldNotReadItsOwnTextBack(String setting, String value) {
+        assertAlike(
+                "SET " + setting + "; DECLARE c BINARY CURSOR WITH HOLD FOR SELECT " + value
+                        + " FROM generate_series(1, 5)",
+                "FETCH c; SHOW DateStyle");
+    }
+
     private void assertAlike(String declaring, String fetching) {
         try (RawClient client = client();
                 RawClient direct = new RawClient(StandInStore.PORT, store.name)) {
-            for (String sql : List.of(declaring, fetching, fetching, fetching, "CLOSE ALL")) {
+            for (String sql :
+                    List.of("SET TimeZone = 'Asia/Kolkata'", declaring, fetching, fetching, fetching, "CLOSE ALL")) {
                 assertThat(client.ask(sql)).isEqualTo(direct.ask(sql));
                 handOff("NEW");
             }

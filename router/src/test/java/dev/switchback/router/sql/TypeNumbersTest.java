@@ -5,13 +5,17 @@ import static dev.switchback.router.sql.RawClient.bindAndRun;
 import static dev.switchback.router.sql.RawClient.parse;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A driver goes on with the numbers of types that it met in another store. */
 class TypeNumbersTest extends PortFixture {
@@ -80,6 +84,48 @@ class TypeNumbersTest extends PortFixture {
             assertThat(later.ask(question)).contains("D:" + told);
             assertThat(later.ask("SELECT oid, typarray FROM pg_type WHERE typtype = 'e'"))
                     .contains("D:" + numberOf(next, "mood"));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            pair[] | typarray FROM pg_type t LEFT JOIN pg_enum ON enumtypid = t.oid WHERE t.oid = 'pair'::regtype
+            pair   | t.oid, typelem FROM pg_catalog.pg_type AS t WHERE t.typname = 'pair'
+            mood   | atttypid, typarray FROM pg_type JOIN pg_attribute ON attrelid = typrelid WHERE typname = 'pair' AND attnum = 1
+            pair[] | ARRAY[typarray] FROM pg_type t WHERE t.oid = to_regtype('pair')""")
+    void aTypeThatASessionHasOnlyRegisteredKeepsItsNumber(String type, String question) {
+        Consumer<ByteBuf> inText = RawClient.query("SELECT " + question);
+        Consumer<ByteBuf> inBinary = RawClient.run("SELECT " + question).andThen(SYNC);
+        try (RawClient first = client();
+                RawClient second = client()) {
+            String toldInText = first.send(inText).read();
+            second.send(inBinary).read();
+            byte[] toldInBinary = second.firstValue;
+            cutOver();
+
+            for (RawClient each : new RawClient[] {first, second}) {
+                each.ask("SELECT NULL::" + type);
+                assertThat(each.firstColumnType).isEqualTo(numberOf(store, type));
+            }
+            assertThat(first.send(inText).read()).isEqualTo(toldInText);
+            second.send(inBinary).read();
+            assertThat(second.firstValue).isEqualTo(toldInBinary);
+        }
+    }
+
+    @Test
+    void theNumbersInsideAnonymousRecordsStayToo() {
+        try (RawClient client = client()) {
+            client.send(parse("read", "SELECT array_agg((1, mood)) FROM moods")
+                            .andThen(bindAndRun("read"))
+                            .andThen(SYNC))
+                    .read();
+            byte[] records = client.firstValue;
+            cutOver();
+
+            client.send(bindAndRun("read").andThen(SYNC)).read();
+
+            assertThat(client.firstValue).isNotSameAs(records).isEqualTo(records);
         }
     }
 

@@ -1,0 +1,25 @@
+# A type that a session had registered became text after a handoff
+Status: fixed. Checks: `app-registered-types-become-text` `app-asyncpg-binary-enums-fail`
+
+## Who found it
+An independent tester (a model).
+
+## How it showed
+psycopg, psycopg2 and asyncpg gave a string for an array, a composite or an `hstore` that had been registered by name. asyncpg also failed each time on an anonymous record that held an enum.
+
+## Cause
+A session keeps the numbers that it has met. The port saw it meet one in a description, or in Django's form of the question to the catalog. Other drivers join further catalogs, bind the name, or read the answer in binary form.
+Numbers inside binary values were changed only in columns of the user's own types.
+
+## Fix
+In any question for a type by its name that also asks for its array or element, each column of the type `oid` or `oid[]` counts as met, and shows the session's numbers.
+The port has the portal described for that, since a driver may not. Which answers are [kept for a whole program](../one-number-for-a-program.md) is as before.
+`record` and `record[]` count as values that hold numbers.
+
+A question for the number alone is left as it is, since its asker may put that into SQL.
+
+## Test
+`TypeNumbersTest.aTypeThatASessionHasOnlyRegisteredKeepsItsNumber` and `theNumbersInsideAnonymousRecordsStayToo`.
+
+## Cost
+None known.
