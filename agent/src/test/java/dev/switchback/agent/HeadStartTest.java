@@ -52,7 +52,7 @@ class HeadStartTest {
     }
 
     private Lanes withOneGroupRunning(Duration headStart) throws InterruptedException {
-        Lanes lanes = new Lanes(() -> 3, headStart, threads, group -> {
+        Lanes lanes = new Lanes(() -> 3, 3, headStart, threads, group -> {
             sizes.add(group.size());
             commits.acquireUninterruptibly();
         });

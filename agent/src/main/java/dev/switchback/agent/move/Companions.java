@@ -10,7 +10,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -26,6 +29,9 @@ final class Companions {
     private static final Logger LOG = LoggerFactory.getLogger(Companions.class);
     private static final Duration AFTER_A_FAILURE = Duration.ofSeconds(30);
 
+    /** A call that is given up may still end, as one of an agent that has lost its link may. */
+    private static final Duration PATIENCE = Duration.ofSeconds(3);
+
     /** A link with its new store, and its range as that gave it. */
     record Companion(int link, Side side, Range range) {}
 
@@ -40,12 +46,12 @@ final class Companions {
     private final Map<Integer, Long> failedNanos = new ConcurrentHashMap<>();
 
     /** @param links all of the old shard's */
-    Companions(Ranges.Pass pass, Ends ends, List<Integer> links, IntFunction<Side> newSideOf) {
+    Companions(Ranges.Pass pass, int ownLink, Ranges own, List<Integer> links, IntFunction<Side> newSideOf) {
         this.pass = pass;
-        this.own = ends.next().ranges();
-        this.others = links.stream().filter(link -> link != ends.link()).toList();
+        this.own = own;
+        this.others = links.stream().filter(link -> link != ownLink).toList();
         this.newSideOf = newSideOf;
-        this.turns = new RangeTurns(links.indexOf(ends.link()), links.size(), System::nanoTime);
+        this.turns = new RangeTurns(links.indexOf(ownLink), links.size(), System::nanoTime);
     }
 
     /** The unfinished ranges that no other worker seems to be seeing to. */
@@ -109,13 +115,25 @@ final class Companions {
             return Optional.empty();
         }
         try {
-            return call.get();
+            return inTime(call);
         } catch (StoreException e) {
             LOG.debug("link {} drops out of a shared chunk", link, e);
             if (e.kind() == StoreException.Kind.UNREACHABLE || e.kind() == StoreException.Kind.LOST) {
                 failedNanos.put(link, System.nanoTime());
             }
             return Optional.empty();
+        }
+    }
+
+    private static <T> T inTime(Supplier<T> call) {
+        try {
+            return CompletableFuture.supplyAsync(call, Thread::startVirtualThread)
+                    .orTimeout(PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+                    .join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException failure
+                    ? failure
+                    : new StoreException(StoreException.Kind.LOST, "store_unreachable", "it does not answer", e);
         }
     }
 }

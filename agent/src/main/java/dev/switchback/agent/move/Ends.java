@@ -34,13 +34,17 @@ public record Ends(int link, End old, End next, Courier courier, Commit commit, 
     /** Longer than the new store lets a paused holder keep its transaction. */
     private static final Duration DRAIN_PATIENCE = Duration.ofSeconds(10);
 
+    static int linksPerNewShard(DatasetOrders orders) {
+        return Math.ceilDiv(
+                orders.shards().size(), LinkWork.move(orders).store().shards().size());
+    }
+
     public static Ends open(StoreDriver driver, DatasetOrders orders, int link, Executor threads) {
         MigrationOrders migration = Objects.requireNonNull(orders.migration());
         Link shards = orders.slicing().link(link);
         String oldName = orders.store().shardName(shards.from());
         String newName = Objects.requireNonNull(migration.move()).store().shardName(shards.to());
-        Distance distance = new Distance(Math.ceilDiv(
-                orders.shards().size(), migration.move().store().shards().size()));
+        Distance distance = new Distance(linksPerNewShard(orders));
         Side old = driver.openSide(orders, link, true);
         Decisions decisions = old.decisions();
         Seals seals = driver.openSide(orders, link, false).seals();

@@ -53,6 +53,7 @@ public final class LinkTraffic implements Serving {
                             orders.slicing(),
                             ends.link(),
                             shared,
+                            end.equals(ends.old()) ? orders.slicing().linksPerShard() : Ends.linksPerNewShard(orders),
                             end.equals(ends.old()) ? () -> 0 : ends.distance()::furtherCalls));
         }
     }

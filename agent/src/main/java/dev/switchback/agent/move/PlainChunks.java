@@ -39,8 +39,8 @@ final class PlainChunks {
                 IntStream.range(first, first + linksPerShard).boxed().toList();
         this.old = ends.old().side().copies().plainRows();
         this.next = ends.next().side().copies().plainRows();
-        this.copying = new Companions(Ranges.Pass.COPY, ends, links, newSideOf);
-        this.verifying = new Companions(Ranges.Pass.VERIFY, ends, links, newSideOf);
+        this.copying = new Companions(Ranges.Pass.COPY, link, ends.next().ranges(), links, newSideOf);
+        this.verifying = new Companions(Ranges.Pass.VERIFY, link, ends.next().ranges(), links, newSideOf);
     }
 
     boolean areAllowed() {

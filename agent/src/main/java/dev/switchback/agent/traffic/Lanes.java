@@ -40,20 +40,29 @@ public final class Lanes {
     private static final int WRITES_TO_A_RECORD_ALONE = 32;
 
     private final IntSupplier width;
+    private final int mostSharedGroups;
     private final Gathering gathering;
     private final Executor threads;
     private final Consumer<List<Pending>> run;
     private final Deque<Pending> queue = new ArrayDeque<>();
     private final RecordLines records = new RecordLines(System.nanoTime());
     private int running;
+    private final Set<List<Pending>> sharedGroups = Collections.newSetFromMap(new IdentityHashMap<>());
     private long singlyUntilNanos = System.nanoTime();
 
     /**
+     * @param mostSharedGroups past this many, a lane takes only a full group, or a request that goes alone anyway
      * @param headStart how long a running group has the store to itself, unless many are waiting
      * @param run must answer each request, but may do so after it returns. Its records stay taken until it is released.
      */
-    public Lanes(IntSupplier width, Duration headStart, Executor threads, Consumer<List<Pending>> run) {
+    public Lanes(
+            IntSupplier width,
+            int mostSharedGroups,
+            Duration headStart,
+            Executor threads,
+            Consumer<List<Pending>> run) {
         this.width = width;
+        this.mostSharedGroups = mostSharedGroups;
         this.gathering = new Gathering(headStart);
         this.threads = threads;
         this.run = run;
@@ -132,6 +141,7 @@ public final class Lanes {
 
     private synchronized void release(List<Pending> group) {
         gathering.ended(group.size(), queue.size());
+        sharedGroups.remove(group);
         for (Pending pending : group) {
             if (pending.released().isDone()) {
                 records.release(pending, System.nanoTime());
@@ -164,6 +174,9 @@ public final class Lanes {
         }
         records.hold(group, System.nanoTime());
         gathering.began(System.nanoTime());
+        if (!goesAlone(group.getFirst())) {
+            sharedGroups.add(group);
+        }
         if (!queue.isEmpty() && queue.stream().anyMatch(records::isFree)) {
             try {
                 openLane();
@@ -175,7 +188,8 @@ public final class Lanes {
     }
 
     private List<Pending> nextGroup() {
-        List<Pending> group = choose(_ -> true, WRITES_TO_ONE_RECORD);
+        boolean mayShare = sharedGroups.size() < mostSharedGroups || queue.size() >= GROUP_REQUESTS;
+        List<Pending> group = choose(next -> mayShare || goesAlone(next), WRITES_TO_ONE_RECORD);
         if (group.isEmpty() || goesAlone(group.getFirst()) || queue.size() <= BACKLOG) {
             return group;
         }

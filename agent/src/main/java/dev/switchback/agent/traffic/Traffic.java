@@ -34,6 +34,12 @@ import org.jspecify.annotations.Nullable;
 public final class Traffic {
     private static final int WRITE_LANES = 3;
     private static final int READ_LANES = 2;
+    /**
+     * For all of a server's links together. Each further group would be smaller and need a session of its own, which is cold, so a
+     * server that had fallen behind would be given more work for the same requests.
+     */
+    private static final int GROUPS_IN_A_SERVER = 12;
+
     private static final int LONGEST_PAUSE_MILLIS = 50;
     private static final int SKIPPED_AT_ONCE = 200;
 
@@ -77,7 +83,7 @@ public final class Traffic {
             ShadowReads shadowReads) {}
 
     public Traffic(Authority authority, Confirmer confirmer, Slicing slicing, int shard, Shared shared) {
-        this(authority, confirmer, slicing, shard, shared, () -> 0);
+        this(authority, confirmer, slicing, shard, shared, 1, () -> 0);
     }
 
     /** @param furtherLanes how many more groups of writes than usual may be in the store */
@@ -87,6 +93,7 @@ public final class Traffic {
             Slicing slicing,
             int shard,
             Shared shared,
+            int linksOfServer,
             IntSupplier furtherLanes) {
         this.authority = authority;
         this.confirmer = confirmer;
@@ -97,8 +104,10 @@ public final class Traffic {
         this.latency = shared.latency();
         this.shadowReads = shared.shadowReads();
         Duration headStart = slicing.target() == null ? Gathering.USUAL : HEAD_START_IN_A_MOVE;
-        this.writes = new Lanes(() -> WRITE_LANES + furtherLanes.getAsInt(), headStart, shared.threads(), this::write);
-        this.reads = new Lanes(() -> READ_LANES, headStart, shared.threads(), this::read);
+        int groups = Math.ceilDiv(GROUPS_IN_A_SERVER, linksOfServer);
+        this.writes = new Lanes(
+                () -> WRITE_LANES + furtherLanes.getAsInt(), groups, headStart, shared.threads(), this::write);
+        this.reads = new Lanes(() -> READ_LANES, groups, headStart, shared.threads(), this::read);
     }
 
     public CompletableFuture<DataReply> submit(List<Operation> operations) {

@@ -29,7 +29,13 @@ class LanesTest {
     private Executor threads = opened::add;
     private Runnable duringNextGroup = () -> {};
 
-    private final Lanes lanes = new Lanes(() -> 2, Duration.ZERO, lane -> threads.execute(lane), group -> {
+    private Lanes lanes = lanesSharing(2);
+
+    private Lanes lanesSharing(int mostGroups) {
+        return new Lanes(() -> 2, mostGroups, Duration.ZERO, lane -> threads.execute(lane), this::run);
+    }
+
+    private void run(List<Pending> group) {
         groups.add(group.stream()
                 .map(pending -> pending.keys().stream().map(List::getFirst).collect(Collectors.joining("+")))
                 .collect(Collectors.joining(" ")));
@@ -37,7 +43,7 @@ class LanesTest {
         duringNextGroup = () -> {};
         during.run();
         group.stream().filter(answerLater.negate()).forEach(pending -> pending.answer(DONE));
-    });
+    }
 
     private Pending write(String... keys) {
         Pending pending = Pending.of(Stream.of(keys)
@@ -88,6 +94,21 @@ class LanesTest {
         };
         runLanes();
         assertThat(groups).containsExactly("a b", "c+d", "the first ends");
+    }
+
+    @Test
+    void pastItsShareOfAServerWritesGatherBehindASlowGroupAndABatchGoesBesideIt() {
+        lanes = lanesSharing(1);
+        write("a");
+        duringNextGroup = () -> {
+            for (String keys : List.of("b", "c d", "e")) {
+                write(keys.split(" "));
+                runLanes();
+            }
+            groups.add("the first ends");
+        };
+        runLanes();
+        assertThat(groups).containsExactly("a", "c+d", "the first ends", "b e");
     }
 
     @Test
