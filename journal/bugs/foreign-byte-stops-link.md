@@ -31,3 +31,9 @@ Parcels are a third larger in databases that are not UTF8. A new refusal, for wh
 ## What failed on the way
 Making the record a misfit with no copy was dropped on paper: a restored old store would have been sent that as a delete.
 Escaping such keys where they become text was dropped on paper too: a list's pages are merged by those same texts, so an error would become a wrong order.
+
+## Keys that SQL writes
+In `SQL_ASCII` the hash is now taken of the bytes as they are, which changes no valid key's slice. So an adopted table takes any key. While a move mirrors, SQL gets `22021` for one that is no Unicode text.
+Test: `StrayRecordsTest.sqlWritesSuchAKeyOnAnAdoptedTableAndNoneStopsAMove`.
+
+Left, by reading: such a key under an index or while the old store serves alone, and a placement key with one of the few bytes that `WIN1252` and its like leave undefined.

@@ -331,6 +331,28 @@ class CancelledCommitTest {
         });
     }
 
+    @Test
+    void aStepWaitsForAnAbsentStandbyBeforeItLocksAnyTable() throws Throwable {
+        OwnServers.run(() -> {
+            try (Rig rig = new Rig(ITEMS, TABLES)) {
+                waitForStandby(rig.database, true);
+                FutureTask<?> step = new FutureTask<>(rig::adopt);
+                Thread.ofVirtual().start(step);
+                while (!step.isDone()
+                        && rig.database
+                                .texts("SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
+                                .isEmpty()) {
+                    Thread.sleep(10);
+                }
+                List<String> locks = rig.database.texts("SELECT mode FROM pg_locks WHERE relation = 'items'::regclass");
+                waitForStandby(rig.database, false);
+                step.get();
+
+                assertThat(locks).isEmpty();
+            }
+        });
+    }
+
     private static Parcel landed(Outbox outbox, Parcel parcel) {
         outbox.land(parcel);
         return parcel;

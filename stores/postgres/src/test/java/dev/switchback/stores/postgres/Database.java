@@ -92,6 +92,10 @@ final class Database implements AutoCloseable {
                 .formatted(server.owner(), hosting.address(server), name, server.ownerPassword());
     }
 
+    String urlWithAWayPastThePooler() {
+        return url() + "&direct=" + Hosting.STOCK.address(server);
+    }
+
     /** Its settings are unusual, because nothing may depend on them. */
     Connection connectApplication() throws SQLException {
         Connection connection = DriverManager.getConnection(

@@ -8,6 +8,8 @@ import dev.switchback.protocol.data.Operation;
 import dev.switchback.stores.api.Seals;
 import dev.switchback.stores.postgres.jdbc.Server;
 import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.MoveSchema;
+import dev.switchback.stores.postgres.shard.Builder;
 import dev.switchback.stores.postgres.sql.Names;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -87,6 +89,30 @@ class ManagedServerTest {
                         .containsExactly("on, read committed, 0", "off, serializable, 1min");
             }
         });
+    }
+
+    @Test
+    void anIndexIsBuiltPastThePoolerWithNoTimeLimitOrElseThroughIt() throws Throwable {
+        Hosting.POOLED_OLD_DEFAULTS.run(() -> {
+            try (Database database = new Database(SCHEMA + """
+                    ; CREATE FUNCTION outlasts_any_limit(int) RETURNS int LANGUAGE plpgsql IMMUTABLE
+                    AS $$ BEGIN ASSERT current_setting('statement_timeout') = '0'; RETURN $1; END $$""")) {
+                assertThat(builds(database.urlWithAWayPastThePooler(), "slow", "public.outlasts_any_limit(id)"))
+                        .isTrue();
+                assertThat(builds(database.urlWithAWayPastThePooler() + "/closed", "quick", "id"))
+                        .isTrue();
+            }
+        });
+    }
+
+    private static boolean builds(String url, String name, String expression) {
+        try (Server server = new Server(url)) {
+            return Builder.alone(server, Names.of(Fixtures.DATASET), session -> {
+                String create = "CREATE INDEX CONCURRENTLY %s ON public.notes (%s)".formatted(name, expression);
+                Builder.build(session, new MoveSchema.Index("public." + name, create));
+                return "";
+            });
+        }
     }
 
     @Test

@@ -76,8 +76,10 @@ public record Keys(Names names, Slicing slicing, List<Column> columns) {
                 : "(get_byte(decode(%s, 'hex'), 4) & %d)".formatted(md5(value), Slicing.BUCKETS - 1);
     }
 
+    /** SQL_ASCII has no conversion to UTF-8, only a check, which a valid write may fail. */
     private static String md5(String value) {
-        return "md5(convert_to(" + value + "::text, 'UTF8'))";
+        return "md5(convert_to(" + value
+                + "::text, CASE getdatabaseencoding() WHEN 'SQL_ASCII' THEN 'SQL_ASCII' ELSE 'UTF8' END::name))";
     }
 
     public static List<String> parts(Slicing slicing) {

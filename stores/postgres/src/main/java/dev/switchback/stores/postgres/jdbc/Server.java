@@ -30,6 +30,7 @@ import org.postgresql.PGConnection;
 import org.postgresql.jdbcurlresolver.PgPassParser;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.PSQLState;
+import org.slf4j.LoggerFactory;
 
 /** The connections to one shard's database. Passwords come from the agent's pgpass file. */
 public final class Server implements AutoCloseable {
@@ -61,6 +62,7 @@ public final class Server implements AutoCloseable {
     private final Semaphore freeReaders;
     private final Pool courier;
     private final Pool background;
+    private final @Nullable Pool pastThePooler;
     private final Pings pings;
     private final SilentSessions silentSessions;
     private final UnclaimedSessions unclaimedSessions;
@@ -103,6 +105,10 @@ public final class Server implements AutoCloseable {
         freeReaders = new Semaphore(READING_CONNECTIONS);
         courier = pool(url, COURIER_CONNECTIONS, Duration.ofSeconds(20), Duration.ofMinutes(10));
         background = pool(url, BACKGROUND_CONNECTIONS, Duration.ZERO, Duration.ofSeconds(30));
+        ShardUrl direct = ShardUrl.parse(url).direct();
+        pastThePooler = direct.equals(ShardUrl.parse(url))
+                ? null
+                : pool(direct, BACKGROUND_CONNECTIONS, Duration.ZERO, Duration.ofSeconds(30));
         pings = new Pings(pool(url, PING_CONNECTIONS, Duration.ofSeconds(10), Duration.ofMinutes(10)));
         unclaimedSessions = new UnclaimedSessions(this::briefUnconfirmed, routers);
         silentSessions = new SilentSessions(this::briefUnconfirmed, unclaimedSessions);
@@ -120,6 +126,7 @@ public final class Server implements AutoCloseable {
         freeReaders = whole.freeReaders;
         courier = whole.courier;
         background = whole.background;
+        pastThePooler = whole.pastThePooler;
         pings = whole.pings;
         silentSessions = whole.silentSessions;
         unclaimedSessions = whole.unclaimedSessions;
@@ -196,6 +203,22 @@ public final class Server implements AutoCloseable {
 
     public Session background() {
         return borrow(background);
+    }
+
+    /**
+     * For statements that run in no transaction, and so would have the role's time limits behind a pooler. Only the routers need be
+     * able to use the way past it.
+     */
+    public Session building() {
+        if (pastThePooler != null && !standbys.isOwed()) {
+            try {
+                TlsSettings.requireChosen("the server", pastThePooler.config().getJdbcUrl());
+                return lostCalls.watch(open(pastThePooler.connectionApart(Map.of()), true));
+            } catch (SQLException | ProblemException e) {
+                LoggerFactory.getLogger(Server.class).info("indexes are built through the pooler: {}", e.getMessage());
+            }
+        }
+        return background();
     }
 
     /** It waits for none of our other work, and is answered by a server that is too busy to log anyone in. */
@@ -404,7 +427,10 @@ public final class Server implements AutoCloseable {
     }
 
     private static Pool pool(String url, int size, Duration replyTimeout, Duration idleTimeout) {
-        ShardUrl parts = ShardUrl.parse(url);
+        return pool(ShardUrl.parse(url), size, replyTimeout, idleTimeout);
+    }
+
+    private static Pool pool(ShardUrl parts, int size, Duration replyTimeout, Duration idleTimeout) {
         HikariConfig config = new HikariConfig();
         config.setJdbcUrl(jdbcUrl(parts));
         if (parts.user() != null) {
@@ -478,6 +504,9 @@ public final class Server implements AutoCloseable {
         readers.close();
         courier.close();
         background.close();
+        if (pastThePooler != null) {
+            pastThePooler.close();
+        }
         pings.close();
     }
 }

@@ -92,6 +92,13 @@ public final class Standbys {
         session.texts("SELECT pg_logical_emit_message(true, 'switchback', '')");
     }
 
+    /** For one who is about to lock readers out. A commit keeps its locks for as long as it waits for a standby. */
+    public static void awaitPresence(Session session) {
+        if (session.isTrue("SELECT current_setting('synchronous_standby_names') <> ''")) {
+            commitAndWait(session);
+        }
+    }
+
     public ConfirmedReads confirmedReads() {
         return confirmedReads;
     }

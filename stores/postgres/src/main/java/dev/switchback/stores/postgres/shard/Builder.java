@@ -38,7 +38,7 @@ public final class Builder {
                     CompletableFuture.supplyAsync(() -> keep(holder, names, ended), Thread::startVirtualThread);
             String last;
             boolean held;
-            try (Session session = server.background()) {
+            try (Session session = server.building()) {
                 last = work.apply(session);
             } finally {
                 ended.countDown();

@@ -10,6 +10,7 @@ import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.codegen.blueprint.Blueprint;
 import dev.switchback.stores.postgres.jdbc.Server;
 import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.jdbc.Standbys;
 import dev.switchback.stores.postgres.model.Expansion;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.sql.Names;
@@ -168,6 +169,7 @@ public record DatasetShard(Server server, Names names, Slicing slicing, int inde
     /** Runs a step, and names the transactions in its way if it gives up on a lock. */
     public void step(List<String> tables, LockMode mode, Consumer<Session> work) {
         try (Session session = server.background()) {
+            Standbys.awaitPresence(session);
             work.accept(session);
         } catch (StoreException e) {
             throw e.kind() == StoreException.Kind.CONTENDED ? e.heldUpBy(holders(tables, mode)) : e;

@@ -61,6 +61,15 @@ BEGIN
   RAISE WARNING USING ERRCODE = ${reachedCode}, MESSAGE = 'switchback: a moving dataset was written', SCHEMA = _schema, DETAIL = _xid;
 END $switchback$;
 
+-- Keys reach the agents as UTF-8, so one such key would stop its whole link.
+CREATE FUNCTION ${code}.require_unicode(_keys ${code}.key[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  PERFORM convert_to(_keys::text, 'UTF8');
+EXCEPTION WHEN character_not_in_repertoire OR untranslatable_character THEN
+  RAISE character_not_in_repertoire USING MESSAGE = 'switchback: a move cannot carry a key with bytes that are no Unicode text',
+    HINT = 'Spell it in UTF-8, or write it after contract.';
+END $switchback$;
+
 -- What our triggers do about a write by SQL.
 CREATE FUNCTION ${code}.capture(_keys ${code}.key[]) RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
@@ -89,6 +98,9 @@ BEGIN
     _slices := ARRAY(SELECT DISTINCT ${sliceOfK} FROM unnest(_keys) k);
   END IF;
   _open := ${code}.enter_slices(true, _slices);
+  IF getdatabaseencoding() <> 'UTF8' AND NOT (_open[1]).alone THEN
+    _ignored := ${code}.require_unicode(_keys);
+  END IF;
   _ignored := concat(${code}.admit_writer(_open), CASE WHEN (_open[1]).alone THEN ${code}.note_written_alone() END);
   IF _wrapped NOT IN ('', 'all') THEN
     IF EXISTS (SELECT FROM unnest(_open) WHERE link::text <> _wrapped AND NOT alone) THEN

@@ -124,7 +124,7 @@ checks(level, "check", message, fix) AS (
   UNION ALL
   SELECT 'warning', 'pooler_timeout',
          format('%s is %s %s, and through a pooler a move cannot lift that while it builds an index', name, value, unit),
-         format('ALTER ROLE %s SET %s = 0, or give the store the server''s own URL', login, name)
+         format('ALTER ROLE %s SET %s = 0, or let the agents reach the address that the URL gives as direct', login, name)
   FROM defaults, given, names WHERE pooled AND name IN ('statement_timeout', 'lock_timeout', 'transaction_timeout') AND value <> '0'
   UNION ALL
   SELECT 'warning', 'event_trigger', format('the event trigger %I runs inside our steps, and one that fails a step keeps a migration from starting or from contracting', evtname),
