@@ -24,3 +24,6 @@ A new alias shows tombstones for up to 3 s, where it did for 1 s.
 ## What failed on the way
 No exact fix was found. The only condition that OpenSearch takes on a change of an alias is that it exists, and no call gives back what it replaced.
 The index's `aliases_version` would show afterwards that something else had changed, but not which alias, nor to what.
+
+`AliasesTest.aFilterThatIsSetJustBeforeTheSwitchsOwnCallFollowsIt` shows the switch's case, as an expected failure. Adding the aliases to the new layout first, and reading the old one again
+before they leave it, would only move the gap, and would show each document twice meanwhile.

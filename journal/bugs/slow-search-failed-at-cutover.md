@@ -21,3 +21,6 @@ Such a search takes as long as both runs. Routers and agents of an earlier relea
 
 ## What failed on the way
 Nothing. Left: a search that two switches overtake fails if its three runs take over a minute.
+
+`SearchesTest.aSlowSearchThatTwoSwitchesOvertakeIsAnswered` shows that, as an expected failure. The agent could begin its limit again at each switch, but the router's also ends a call whose reply is lost,
+and it cannot tell the two apart. That was not built.

@@ -25,3 +25,5 @@ Taking the tables before the structure lock was not tried: our own writing calls
 
 ## Test
 `GateTest.aStepsSecondTryLetsWritesSettleForTheTransactionThatItWaitsFor`. Without the fix, the settling call fails with a lock timeout.
+
+`GateTest.soDoesItsFourth` shows a try without the gate, as an expected failure. Trying the gate first each time was rejected on paper: behind a long reader it would double each try's pause.

@@ -409,7 +409,8 @@ final class Shards implements AutoCloseable {
                                         .computeIfAbsent(
                                                 dataset.slicing().link(index).from(),
                                                 _ -> new Lookout(System::nanoTime)),
-                                () -> indexes.requireFollowed(dataset.name())),
+                                () -> indexes.requireFollowed(dataset.name()),
+                                () -> indexes.obstaclesToFollowing(dataset, index)),
                         new LinkTraffic(ends, dataset, shared),
                         shared);
             }

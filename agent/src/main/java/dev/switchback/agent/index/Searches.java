@@ -220,7 +220,8 @@ final class Searches {
             if (!patience.await(_ -> index.sources().authoritiesAgree()).orElse(false)) {
                 return IndexTrust.awaitCatchUp(
                         layout,
-                        "lacks what changed with no write in the move's new store, until amend has carried it",
+                        "lacks what changed with no write in the move's new store, until amend has carried it, or"
+                                + " verify and the repair that it advises",
                         patience);
             }
             // What they were carrying may have reached the old store only now.

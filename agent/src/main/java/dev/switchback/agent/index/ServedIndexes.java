@@ -3,6 +3,7 @@ package dev.switchback.agent.index;
 import dev.switchback.agent.throttle.WriteLatency;
 import dev.switchback.agent.traffic.Admission;
 import dev.switchback.agent.worker.Signal;
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.orders.DatasetOrders;
@@ -163,6 +164,15 @@ public final class ServedIndexes implements AutoCloseable {
                 threads,
                 dataset.slicing().target() == null ? null : (key, past) -> resender.resendPast(dataset, key, past),
                 inherits ? open(index, dataset, new Feeders(dataset.store(), dataset.slicing(), false)) : null);
+    }
+
+    /** What would keep the link's new shard from taking over the dataset's indexes. */
+    public List<Blocker> obstaclesToFollowing(DatasetOrders dataset, int link) {
+        return indexes.values().stream()
+                .filter(held -> held.dataset().name().equals(dataset.name()))
+                .flatMap(held -> held.index().layouts())
+                .flatMap(layout -> tables.obstacleToFeeding(dataset, link, layout.plan()).stream())
+                .toList();
     }
 
     /** Fails as not ready while a move's old store answers the searches of one of the dataset's indexes. */

@@ -33,6 +33,7 @@ import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,7 @@ public final class LinkWork implements ShardOrLink {
     private final String name;
     private final Ends ends;
     private final Runnable requireIndexesFollowed;
+    private final Supplier<List<Blocker>> obstaclesToIndexes;
     private final LinkMirror mirror;
     private final MisfitRetry misfits;
     private final LinkSweep sweep;
@@ -70,7 +72,9 @@ public final class LinkWork implements ShardOrLink {
             IntFunction<Fences> oldFencesOfLink,
             IntFunction<Side> newSideOfLink,
             Lookout lookout,
-            Runnable requireIndexesFollowed) {
+            Runnable requireIndexesFollowed,
+            Supplier<List<Blocker>> obstaclesToIndexes) {
+        this.obstaclesToIndexes = obstaclesToIndexes;
         this.requireIndexesFollowed = requireIndexesFollowed;
         this.oldFencesOfLink = oldFencesOfLink;
         this.name = orders.name() + "@" + ends.old().name() + "→" + ends.next().name();
@@ -216,6 +220,14 @@ public final class LinkWork implements ShardOrLink {
         return List.copyOf(blockers);
     }
 
+    private List<Blocker> contractBlockers(SideLook old, Standing ofOld) {
+        List<Blocker> blockers = new ArrayList<>(old.facts().contractBlockers());
+        if (ofOld.fences().stream().noneMatch(Standing.Fence::authority)) {
+            blockers.addAll(obstaclesToIndexes.get());
+        }
+        return List.copyOf(blockers);
+    }
+
     private Optional<Look> joined(SideLook old, SideLook next) {
         Standing ofOld = old.standing();
         Standing ofNew = next.standing();
@@ -237,7 +249,7 @@ public final class LinkWork implements ShardOrLink {
                         false,
                         progress.verifiedRound(),
                         faults(old.facts().faults(), progress.faults()),
-                        old.facts().contractBlockers(),
+                        contractBlockers(old, ofOld),
                         progress.verifiedRound() == 0 ? List.of() : cutoverBlockers(old, next, ofOld),
                         old.facts().endingKeys()),
                 new MoveFacts(

@@ -2,6 +2,7 @@ package dev.switchback.agent.index;
 
 import static dev.switchback.agent.index.IndexOutageTest.fake;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -34,6 +35,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A switch or a suspension overtakes a search. The old layout's refresh never ends. */
 class SearchesTest {
@@ -130,6 +132,25 @@ class SearchesTest {
         duringSearch = () -> pass(SearchRequest.STORE_LIMIT);
 
         assertThat(searches.search(ORDINARY).status()).isEqualTo(200);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aSlowSearchThatTwoSwitchesOvertakeIsAnswered() {
+        fence.set(openAt(NEW));
+        AtomicInteger runs = new AtomicInteger();
+        duringSearch = () -> {
+            pass(Duration.ofSeconds(25));
+            fence.set(new Feed.Fence(
+                    fence.get().epoch(),
+                    Epoch.NONE,
+                    10 + Math.min(runs.incrementAndGet(), 2),
+                    true,
+                    NEW.id(),
+                    List.of()));
+        };
+
+        assertThatCode(() -> searches.search(ORDINARY)).doesNotThrowAnyException();
     }
 
     @Test

@@ -172,13 +172,15 @@ class SearchMoveIT extends SearchScenario {
                 CREATE TYPE kind AS ENUM ('flat', 'hourly');
                 CREATE TABLE fees (id int PRIMARY KEY, kind kind) PARTITION BY RANGE (id);
                 CREATE TABLE fees_low PARTITION OF fees FOR VALUES FROM (0) TO (10)""");
+        String function = "CREATE FUNCTION has_kind(kind) RETURNS boolean LANGUAGE sql IMMUTABLE RETURN $1 IS NOT NULL";
+        cluster.shards().execute(function);
         session(0).run("INSERT INTO fees VALUES (6, 'flat')");
         operator.run("adopt", cluster.file("fees.yaml", """
                 {dataset: fees, store: main, placement: {column: id, rule: modulo}, tables: {fees: {record_key: [id]}}}"""));
         operator.run("start", cluster.file("fees-index.yaml", """
                 migration: %s
                 dataset: fees
-                index: {name: fees, store: search, settings: {number_of_replicas: 0}, mappings: {dynamic: false}, document: 'TABLE record'}
+                index: {name: fees, store: search, settings: {number_of_replicas: 0}, mappings: {dynamic: false}, document: 'SELECT *, has_kind(kind) FROM record'}
                 """.formatted(first)), "--wait");
         operator.run("start", cluster.file("fees-move.yaml", MoveScenario.unchanged(migration, "fees")), "--wait");
         run("cutover");
@@ -194,6 +196,11 @@ class SearchMoveIT extends SearchScenario {
         assertThat(fees.begin("", Searches.byId(6)).join().expect(503).body()).contains("until amend has carried it");
         run("amend");
         assertThat(fees.firstAnswer("", Searches.byId(6)).body()).contains("fixed");
+
+        verifyAndApprove();
+        assertThat(operator.attempt("contract", migration, "--yes").toString()).contains("bad_document", "has_kind");
+        cluster.shards(Side.NEW.store).execute(function);
+        awaitContractAllowed();
     }
 
     private CompletableFuture<Void> contractUntilTheIndexWaitsFor(SqlSession hold) {

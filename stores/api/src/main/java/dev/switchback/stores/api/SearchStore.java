@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * answer. All are safe to repeat, and none but {@link #create} can make an index.
  */
 public interface SearchStore {
+
+    int LARGEST_DOCUMENT = 32 << 20;
     /** A page of such documents is no danger to the cluster's memory, or to an agent's. */
     int SMALL_DOCUMENT_CHARS = 4096;
 

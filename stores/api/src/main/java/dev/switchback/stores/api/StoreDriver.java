@@ -1,5 +1,6 @@
 package dev.switchback.stores.api;
 
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.doctor.Finding;
 import dev.switchback.protocol.operator.Misfits;
 import dev.switchback.protocol.operator.PlanDraft;
@@ -8,9 +9,11 @@ import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.Feeders;
 import dev.switchback.protocol.orders.Inspection;
 import dev.switchback.protocol.search.IndexInspection;
+import dev.switchback.protocol.search.IndexPlan;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.protocol.spec.StoreSpec;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +57,9 @@ public interface StoreDriver extends AutoCloseable {
 
     /** False while a shard of a move's new store has records that changed with no write, so that the old store lacks the change. */
     boolean readsAsMirrored(DatasetOrders dataset, int newShard);
+
+    /** Present if the link's new shard could not make this index's documents, as it must from contract on. */
+    Optional<Blocker> obstacleToFeeding(DatasetOrders dataset, int link, IndexPlan plan);
 
     /** Changes nothing. Fails with a {@code ProblemException} that names each obstacle. */
     Feed.Sample sampleDocuments(IndexInspection request);

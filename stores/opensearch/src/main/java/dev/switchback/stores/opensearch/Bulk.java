@@ -1,5 +1,6 @@
 package dev.switchback.stores.opensearch;
 
+import dev.switchback.stores.api.SearchStore;
 import dev.switchback.stores.api.SearchStore.Document;
 import dev.switchback.stores.api.SearchStore.Refusal;
 import dev.switchback.stores.api.StoreException;
@@ -20,7 +21,6 @@ final class Bulk {
     private static final int LONGEST_ID_BYTES = 512;
     // Hosted clusters take requests of 10 MB, and OpenSearch by default 100 MB.
     private static final int REQUEST_BYTES = 4 << 20;
-    private static final int LARGEST_DOCUMENT_CHARS = 32 << 20;
     // Without a time limit, an item for a shard that has no primary would hold up the reply for a minute.
     static final String OPTIONS = "?require_alias=true&pipeline=_none&timeout=1s";
 
@@ -89,8 +89,8 @@ final class Bulk {
         if (!source.stripLeading().startsWith("{")) {
             return "the document is not a JSON object";
         }
-        if (source.length() > LARGEST_DOCUMENT_CHARS) {
-            return "the document is longer than " + LARGEST_DOCUMENT_CHARS + " characters";
+        if (source.length() > SearchStore.LARGEST_DOCUMENT) {
+            return "the document is longer than " + SearchStore.LARGEST_DOCUMENT + " characters";
         }
         return !isTrial(document) && TombstoneDocuments.areImitatedBy(source)
                 ? "the field " + TombstoneDocuments.FIELD + " is Switchback's own"

@@ -146,11 +146,17 @@ final class IndexAdmin {
 
     void adopt(IndexLayout layout, JsonNode index) {
         String name = layout.concreteIndex();
-        change(
-                        "PUT",
-                        Call.path(name, "/_mapping"),
-                        TombstoneDocuments.mapped(Reply.JSON.createObjectNode()).toString())
-                .requireAcknowledged();
+        // An index that an earlier release has had keeps the field as a boolean, and no type can be changed.
+        if (!index.at("/mappings/properties/" + TombstoneDocuments.FIELD + "/type")
+                .asString("")
+                .equals("boolean")) {
+            change(
+                            "PUT",
+                            Call.path(name, "/_mapping"),
+                            TombstoneDocuments.mapped(Reply.JSON.createObjectNode())
+                                    .toString())
+                    .requireAcknowledged();
+        }
         ArrayNode actions = Reply.JSON.createArrayNode();
         index.path("aliases").forEachEntry((alias, definition) -> add(actions, name, alias, hiding(definition)));
         add(actions, name, ownAlias(layout), hiding(Reply.JSON.createObjectNode()));

@@ -24,12 +24,13 @@ final class TombstoneDocuments {
         return query;
     }
 
-    /** Adds our field to an index's mappings. */
+    /** Adds our field to an index's mappings. A search's pattern of fields may fit it, and only text takes every value and kind of query. */
     static ObjectNode mapped(ObjectNode mappings) {
         mappings.withObjectProperty("properties")
                 .putObject(FIELD)
-                .put("type", "boolean")
-                .put("doc_values", false);
+                .put("type", "text")
+                .put("analyzer", "keyword")
+                .put("norms", false);
         return mappings;
     }
 

@@ -10,6 +10,7 @@ import dev.switchback.stores.api.WriteAliases;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AliasShutterTest extends OnAServer {
     @Test
@@ -164,5 +165,20 @@ class AliasShutterTest extends OnAServer {
                         .design()
                         .adopted())
                 .isNull();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aSearchThatSkipsClosedIndexesGetsNoEarlierDocument() {
+        IndexLayout layout = created("arcade");
+        store.write(layout, WriteAliases.FIRST, List.of(document("earlier", 1, "{}")));
+        store.refresh(layout);
+        pointAlias(store, layout);
+
+        store.shutAliases(layout);
+
+        assertThat(behind.attempt("GET", "/arcade/_search?ignore_unavailable=true", "")
+                        .text())
+                .doesNotContain("earlier");
     }
 }

@@ -17,6 +17,7 @@ import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexPlan;
 import dev.switchback.stores.api.WriteAliases;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** What a team has attached to its index follows the layout that serves. */
@@ -293,6 +295,26 @@ class AliasesTest extends OnAServer {
         assertThat(behind.attempt("GET", "/swarm_busy/_search", "").text()).contains("does not suit");
         assertThat(store.failingAliases(old).orElseThrow().message()).contains("swarm_busy", "jobs");
         assertThat(behind.visible("swarm")).containsExactlyInAnyOrder("r", "b");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aFilterThatIsSetJustBeforeTheSwitchsOwnCallFollowsIt() throws IOException {
+        IndexLayout rebuilt = layout("hostel", 2);
+        pointAlias(store, created("hostel"));
+        store.create(rebuilt, () -> true);
+        behind.call("PUT", "/hostel-1/_alias/hostel_own", "");
+
+        try (Proxy racing = Proxy.plain(behind.direct, (_, body, forward) -> {
+            if (body.contains("actions") && body.contains("hostel_own")) {
+                behind.call("PUT", "/hostel-1/_alias/hostel_own", "{'filter':{'term':{'team':'crimson'}}}");
+            }
+            return forward.apply(body);
+        })) {
+            pointAlias(open(racing.url()), rebuilt);
+        }
+
+        assertThat(aliasesOf(rebuilt).toString()).contains("crimson");
     }
 
     @Test

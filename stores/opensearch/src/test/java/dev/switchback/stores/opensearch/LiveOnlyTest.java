@@ -62,6 +62,9 @@ class LiveOnlyTest extends OnAServer {
                 "'query':" + TERM + ",'aggs':{'odd':{'significant_terms':{'field':'team'}}}",
                 "'query':" + TERM
                         + ",'aggs':{'odd':{'significant_terms':{'field':'team','background_filter':{'match_all':{}}}}}",
+                "'query':{'multi_match':{'query':'t1','fields':['team','*ed']}}",
+                "'query':{'multi_match':{'query':'t1 t','type':'phrase_prefix','analyzer':'whitespace','fields':['s*']}}",
+                "'query':{'query_string':{'query':'t1 OR t2~ OR [t3 TO t4]','fields':['team','s*']}}",
                 "'script_fields':{'query':{'script':{'source':'1'}}},'aggs':{'filter':{'filter':" + SCRIPT + "}}"
             })
     void withScriptsAndBackgroundsToo(String parts) {

@@ -17,6 +17,7 @@ import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.MoveOrders;
 import dev.switchback.protocol.routing.PortBackends;
 import dev.switchback.protocol.search.IndexInspection;
+import dev.switchback.protocol.search.IndexPlan;
 import dev.switchback.protocol.spec.DirectSql;
 import dev.switchback.protocol.spec.Link;
 import dev.switchback.protocol.spec.Plan;
@@ -83,6 +84,7 @@ import dev.switchback.stores.postgres.sql.Names;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -330,12 +332,26 @@ public final class PostgresDriver implements StoreDriver {
 
     @Override
     public boolean readsAsMirrored(DatasetOrders dataset, int newShard) {
+        try (Session session = newServer(dataset, newShard).foreground()) {
+            return UnfedAuthority.readsAsMirrored(session, Names.of(dataset.name()));
+        }
+    }
+
+    @Override
+    public Optional<Blocker> obstacleToFeeding(DatasetOrders dataset, int link, IndexPlan plan) {
+        Link shards = dataset.slicing().link(link);
+        return UnfedAuthority.obstacleToFeeding(
+                server(dataset.name(), dataset.store(), shards.from(), null),
+                newServer(dataset, shards.to()),
+                Names.of(dataset.name()),
+                plan);
+    }
+
+    private Server newServer(DatasetOrders dataset, int newShard) {
         StoreSpec store = Objects.requireNonNull(
                         Objects.requireNonNull(dataset.migration()).move())
                 .store();
-        try (Session session = server(dataset.name(), store, newShard, null).foreground()) {
-            return UnfedAuthority.readsAsMirrored(session, Names.of(dataset.name()));
-        }
+        return server(dataset.name(), store, newShard, null);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Epoch;
@@ -23,6 +24,7 @@ import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** What a store tells the sessions of the routers' SQL port, and how its steps wait for them. */
@@ -196,6 +198,16 @@ class GateTest {
 
     @Test
     void aStepsSecondTryLetsWritesSettleForTheTransactionThatItWaitsFor() throws Exception {
+        settleBesideAStepsTry(1);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void soDoesItsFourth() {
+        assertThatCode(() -> settleBesideAStepsTry(3)).doesNotThrowAnyException();
+    }
+
+    private void settleBesideAStepsTry(int number) throws Exception {
         try (MoveRig move = new MoveRig(SCHEMA, PEOPLE).start().fill();
                 PortSession port = new PortSession(move.old, "main")) {
             move.old.alter("GRANT SELECT ON people TO PUBLIC");
@@ -204,7 +216,8 @@ class GateTest {
             port.begin().run("UPDATE people SET n = n + 1 WHERE id = 1");
 
             Future<?> amending = CompletableFuture.runAsync(
-                    () -> move.refit(true, new LockAttempt(1, Duration.ofSeconds(20))), Thread::startVirtualThread);
+                    () -> move.refit(true, new LockAttempt(number, Duration.ofSeconds(20))),
+                    Thread::startVirtualThread);
             awaitWaiters(move.old, 1, amending);
 
             // The port withholds the second update's answer until the first has settled.

@@ -626,6 +626,10 @@ final class MoveRig implements AutoCloseable {
         }
     }
 
+    DatasetOrders orders() {
+        return orders;
+    }
+
     int bucketOf(String key) {
         return slicing.sliceOf(List.of(key)).bucket();
     }

@@ -27,6 +27,9 @@ class SourceTest {
             CREATE TABLE lids (id integer PRIMARY KEY, colour text);
             INSERT INTO boxes VALUES (1, (2, 3), 'label', 'note', 'remark', 5);
             INSERT INTO lids VALUES (1, 'red')""";
+    private static final String PARTITIONED = """
+            CREATE TABLE boxes (id integer PRIMARY KEY) PARTITION BY RANGE (id);
+            CREATE TABLE early PARTITION OF boxes FOR VALUES FROM (0) TO (100)""";
     private static final IndexPlan PLAN =
             Indexed.plan("SELECT label, cents, size, lids, enum_last(NULL::grade) FROM record");
 
@@ -144,10 +147,7 @@ class SourceTest {
     @CsvSource({"ALL, 150", "NONE, 50"})
     void aPartitionThatCameAndWentCountsIfDocumentsWereReadFromIt(Change change, int id) throws SQLException {
         IndexPlan plan = Indexed.plan("TABLE record");
-        String schema = """
-                CREATE TABLE boxes (id integer PRIMARY KEY) PARTITION BY RANGE (id);
-                CREATE TABLE early PARTITION OF boxes FOR VALUES FROM (0) TO (100)""";
-        try (Rig rig = new Rig(schema, Json.MAPPER.readTree("{\"boxes\": [\"id\"]}")).adopt()) {
+        try (Rig rig = new Rig(PARTITIONED, Json.MAPPER.readTree("{\"boxes\": [\"id\"]}")).adopt()) {
             Feed feed = Indexed.feed(rig);
             Source source = feed.source(Indexed.LAYOUT);
             Source.Keeper early = source.look(plan).orElseThrow().keeper();
@@ -187,6 +187,23 @@ class SourceTest {
             assertThat(state.change()).isEqualTo(Change.ALL);
             state.keeper().keep(new Mark("history", List.of(0L)));
             assertThat(source.unchanged()).isTrue();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ALL, 150", "NONE, 50"})
+    void aPartitionThatOurRoleReadsOnlyThroughItsTableIsFollowed(Change change, int id) throws SQLException {
+        IndexPlan plan = Indexed.plan("TABLE record");
+        try (Rig rig = new Rig(PARTITIONED, Json.MAPPER.readTree("{\"boxes\": [\"id\"]}")).adopt()) {
+            Feed feed = Indexed.feed(rig);
+            Source source = feed.source(Indexed.LAYOUT);
+            source.look(plan).orElseThrow().keeper().keep(new Mark("history", List.of(0L)));
+
+            rig.database.alterAsSuperuser("CREATE TABLE late PARTITION OF boxes FOR VALUES FROM (100) TO (200)");
+            rig.database.write("INSERT INTO boxes VALUES (" + id + ")");
+
+            feed.clear(Indexed.LAYOUT, feed.take(Indexed.LAYOUT, 10));
+            assertThat(source.look(plan).orElseThrow().change()).isEqualTo(change);
         }
     }
 }

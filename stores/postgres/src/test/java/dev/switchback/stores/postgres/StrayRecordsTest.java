@@ -66,6 +66,40 @@ class StrayRecordsTest {
     }
 
     @Test
+    void sqlWritesSuchAKeyOnAnAdoptedTableAndNoneStopsAMove() throws SQLException {
+        String options = encoded("SQL_ASCII");
+        String insert = "INSERT INTO words VALUES (" + FOREIGN + ")";
+        try (MoveRig rig = new MoveRig(
+                List.of("CREATE TABLE words (word text PRIMARY KEY)"),
+                Json.MAPPER.readTree("{\"words\": [\"word\"]}"),
+                null,
+                options)) {
+            rig.next.add(new Database("", options));
+            rig.old.write(insert + "; DELETE FROM words");
+
+            rig.start().fill();
+
+            assertThatThrownBy(() -> rig.old.write(insert)).hasMessageContaining("a move cannot carry a key");
+            rig.old.write("INSERT INTO words VALUES ('é')");
+            assertThat(rig.verify().faults()).isEmpty();
+        }
+    }
+
+    @Test
+    void aDocumentTooLargeForAnyAgentComesWithoutItsLargestFields() throws SQLException {
+        try (Rig rig = new Rig(TABLE, NOTES)) {
+            Feed feed = Indexed.feed(rig.adopt(), "SELECT repeat(body, 33 << 20) AS body, id FROM record");
+            rig.database.write(
+                    "INSERT INTO notes SELECT id, CASE id WHEN 7 THEN 'x' END FROM generate_series(1, 70) id");
+
+            assertThat(feed.take(Indexed.LAYOUT, 100).stream()
+                            .filter(entry -> entry.failure() != null)
+                            .map(Feed.Entry::source))
+                    .containsExactly("{\"id\":7}");
+        }
+    }
+
+    @Test
     void aDocumentWithSuchBytesIsAMisfit() throws SQLException {
         try (Rig rig = new Rig(new Database(TABLE, encoded("SQL_ASCII")), Fixtures.DATASET, NOTES)) {
             Feed feed = Indexed.feed(rig.adopt());

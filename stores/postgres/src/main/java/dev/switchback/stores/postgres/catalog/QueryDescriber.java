@@ -9,6 +9,7 @@ import dev.switchback.stores.postgres.sql.Refusals;
 import dev.switchback.stores.postgres.sql.Sql;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -52,19 +53,25 @@ public record QueryDescriber(Session session, Names names, String what, String q
 
     /** Whether the query is as valid with these integers as numerics. If not, it has a function or an operator that knows their width. */
     public static boolean takesAsNumbers(Session session, List<Column> fields, List<Column> integers, String query) {
+        return failureToPlan(session, fields, field -> integers.contains(field) ? "numeric" : field.baseType(), query)
+                .isEmpty();
+    }
+
+    /** The server's reason, if it does not take this query over {@code record}. */
+    public static Optional<String> failureToPlan(Session session, List<Column> fields, String query) {
+        return failureToPlan(session, fields, Column::baseType, query);
+    }
+
+    private static Optional<String> failureToPlan(
+            Session session, List<Column> fields, Function<Column, String> type, String query) {
         try {
-            plan(
-                    session,
-                    fields,
-                    field -> "current_setting('switchback.field', true)::"
-                            + (integers.contains(field) ? "numeric" : field.baseType()),
-                    query);
-            return true;
+            plan(session, fields, field -> "current_setting('switchback.field', true)::" + type.apply(field), query);
+            return Optional.empty();
         } catch (StoreException e) {
             if (e.kind() != StoreException.Kind.FAILED && e.kind() != StoreException.Kind.REJECTED) {
                 throw e;
             }
-            return false;
+            return Optional.of(String.valueOf(e.getMessage()));
         }
     }
 

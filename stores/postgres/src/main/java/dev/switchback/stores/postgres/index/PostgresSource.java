@@ -15,6 +15,7 @@ import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.shard.DatasetShard;
 import dev.switchback.stores.postgres.shard.FeedFormat;
 import dev.switchback.stores.postgres.shard.FeedSources;
+import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Sql;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.time.Duration;
@@ -69,8 +70,15 @@ record PostgresSource(FeedCalls calls, DatasetShard datasetShard, LayoutId layou
         }
     }
 
-    private static boolean hasRows(Session session, String table) {
-        return session.isTrue("SELECT EXISTS (SELECT FROM " + table + ")");
+    private static boolean hasRows(Session session, String partition) {
+        return session
+                .query(
+                        new SqlTemplate().render("index/feed_sources#unreadable_has_pages"),
+                        row -> row.getBoolean(1),
+                        partition)
+                .stream()
+                .findAny()
+                .orElseGet(() -> session.isTrue("SELECT EXISTS (SELECT FROM " + partition + ")"));
     }
 
     private State judge(Session session, Seen seen, IndexPlan plan) {
@@ -151,13 +159,13 @@ record PostgresSource(FeedCalls calls, DatasetShard datasetShard, LayoutId layou
     }
 
     private List<Table.Column> fields(Session session) {
+        return fields(session, datasetShard.names());
+    }
+
+    static List<Table.Column> fields(Session session, Names names) {
         // The functions of the release before show records as they hold them.
-        String shown = datasetShard.names().code() + ".shown";
-        return Table.require(
-                        session,
-                        session.hasRelation(shown)
-                                ? shown
-                                : datasetShard.names().code() + ".record")
+        String shown = names.code() + ".shown";
+        return Table.require(session, session.hasRelation(shown) ? shown : names.code() + ".record")
                 .columns();
     }
 

@@ -6,13 +6,14 @@ import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.shard.DatasetShard;
 import dev.switchback.stores.postgres.shard.OpenLoads;
+import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Fills in move_loads.sql. */
-record PostgresLoads(DatasetShard datasetShard, int link) implements Loads {
+public record PostgresLoads(DatasetShard datasetShard, int link) implements Loads {
 
     @Override
     public void requireNoneOpen() {
@@ -55,13 +56,23 @@ record PostgresLoads(DatasetShard datasetShard, int link) implements Loads {
         }
     }
 
+    /** For any link of the store. What an upgrade only presumes does not count. */
+    public static boolean areKnownToBeUncarried(Session session, Names names) {
+        return session.hasRelation(names.code() + ".loads_presumed")
+                && session.isTrue(template(names).render("move/move_loads#known_to_be_uncarried"));
+    }
+
     /** Not under the functions of 0.5. */
     private boolean areWatched(Session session) {
         return session.hasRelation(datasetShard.names().code() + ".loads_carried");
     }
 
     private SqlTemplate template() {
-        SqlTemplate marks = UntriggeredWrites.withSides(datasetShard.names().template());
+        return template(datasetShard.names());
+    }
+
+    private static SqlTemplate template(Names names) {
+        SqlTemplate marks = UntriggeredWrites.withSides(names.template());
         return marks.with("uncarried", marks.render("move/move_loads#uncarried"));
     }
 }

@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres.shard;
 
+import dev.switchback.stores.api.SearchStore;
 import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.codegen.blueprint.Blueprint;
 import dev.switchback.stores.postgres.codegen.capture.LatePosts;
@@ -61,6 +62,7 @@ public final class FeedFormat {
                     .with("oneSpelling", keys.haveOneSpelling())
                     .with("stream", Sql.literal(stream(template)))
                     .with("batchBytes", Parcels.BYTES)
+                    .with("documentBytes", SearchStore.LARGEST_DOCUMENT)
                     .with("waiting", template.render("index/feed_writes#waiting"))
                     .render("index/feed_batches#add_if_missing"));
         }

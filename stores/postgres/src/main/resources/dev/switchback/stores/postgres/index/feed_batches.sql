@@ -20,6 +20,22 @@ END $batches$;
 
 ${salvage}
 
+-- No index takes a document of this size, and no agent may have room for it. It keeps as many of its smaller fields as fit in a batch.
+CREATE OR REPLACE FUNCTION ${feed}.cut_down(_entry ${feed}.entry) RETURNS ${feed}.entry LANGUAGE plpgsql STABLE AS $batches$
+BEGIN
+  _entry.failure := format('its document is over the limit of %s bytes', ${documentBytes});
+  _entry.source := (
+    SELECT concat('{', string_agg(field, ',' ORDER BY place), '}')
+    FROM (SELECT field, place, sum(octet_length(field) + 1) OVER (ORDER BY octet_length(field), place) AS bytes
+          FROM json_each(_entry.source::json) WITH ORDINALITY f(name, value, place), concat(to_json(name), ':', value) field) fields
+    WHERE bytes < ${batchBytes});
+  RETURN _entry;
+-- As for a NUL in a json column.
+EXCEPTION WHEN data_exception THEN
+  _entry.source := NULL;
+  RETURN _entry;
+END $batches$;
+
 -- The documents of the first of these keys. Each row says how many keys have been passed, how many were asked for, and the bytes so far.
 -- A _size of -1 takes the keys as they are spelled.
 CREATE OR REPLACE FUNCTION ${feed}.batch_of_keys(_layout bigint, _parts text[], _size integer DEFAULT 0)
@@ -49,6 +65,9 @@ BEGIN
         FETCH _stream INTO entry;
         EXIT WHEN NOT FOUND;
         passed := passed + 1;
+        IF octet_length(entry.source) > ${documentBytes} THEN
+          entry := ${feed}.cut_down(entry);
+        END IF;
         bytes := bytes + coalesce(octet_length(entry.source), 0);
         RETURN NEXT;
       END LOOP;
@@ -78,6 +97,9 @@ BEGIN
                  USING _parts[(passed - _step) * ${keyWidth} + 1:passed * ${keyWidth}], _size LOOP
       IF entry.failure IS NOT NULL AND entry.source IS NULL THEN
         entry.source := ${feed}.salvage(_layout, entry.key);
+      END IF;
+      IF octet_length(entry.source) > ${documentBytes} THEN
+        entry := ${feed}.cut_down(entry);
       END IF;
       IF getdatabaseencoding() <> 'UTF8' THEN
         BEGIN
@@ -122,7 +144,7 @@ FROM unnest($1) k CROSS JOIN LATERAL (${eachShown} OFFSET 0) _w
 LEFT JOIN LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) _v ON true
 
 -- name: are_there
-SELECT to_regproc(${feedName} || '.use_query_of') IS NOT NULL
+SELECT to_regproc(${feedName} || '.cut_down') IS NOT NULL
 
 -- name: read
 -- In one statement, so that no document is older than its door.

@@ -139,11 +139,25 @@ SELECT ${code}.tags_stand() AND NOT EXISTS (SELECT FROM ${state}.arrivals WHERE 
    AND NOT EXISTS (
      SELECT FROM (SELECT to_regclass(name)::oid AS id, name FROM ${code}.agreed WHERE kind = 'partition') agreed
      FULL JOIN (
-       WITH RECURSIVE tree(id) AS (
-         SELECT inhrelid FROM ${code}.record_keys JOIN pg_inherits ON inhparent = to_regclass(relation)
-         UNION ALL SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = id)
+       WITH RECURSIVE tree(id, line) AS (
+         SELECT inhrelid, ARRAY[inhrelid] FROM ${code}.record_keys JOIN pg_inherits ON inhparent = to_regclass(relation)
+         UNION ALL SELECT inhrelid, line || inhrelid FROM tree JOIN pg_inherits ON inhparent = id)
        TABLE tree) present ON present.id = agreed.id
-     WHERE CASE WHEN agreed.name IS NULL THEN pg_relation_size(present.id) > 0 ELSE present.id IS NULL END)
+     WHERE CASE WHEN agreed.name IS NOT NULL THEN present.id IS NULL WHEN pg_relation_size(present.id) > 0 THEN NOT (${wasAlwaysCaptured}) END)
+
+-- name: was_always_captured
+-- Whether each row of the partition has been written through our trigger, and so has landed. Attaching a table alters each of its
+-- columns, but not the system's, so one that was created as a partition has both from one command. Likewise a trigger that nobody has
+-- turned off is no later than its dependencies.
+NOT EXISTS (
+  SELECT FROM unnest(present.line) member
+  WHERE NOT EXISTS (SELECT FROM ${code}.agreed WHERE kind = 'partition' AND to_regclass(name) = member)
+    AND NOT EXISTS (SELECT FROM pg_attribute own JOIN pg_attribute built_in USING (attrelid)
+                    WHERE attrelid = member AND own.attinhcount > 0 AND NOT own.attisdropped AND built_in.attnum = -1
+                      AND own.xmin = built_in.xmin AND own.cmin = built_in.cmin))
+AND EXISTS (
+  SELECT FROM pg_trigger g JOIN pg_depend d ON (d.classid, d.objid, d.refclassid) = (g.tableoid, g.oid, 'pg_proc'::regclass)
+  WHERE (g.tgrelid, g.tgname, g.tgenabled) = (present.id, 'switchback_row', 'A') AND g.xmin = d.xmin AND g.cmin::text::bigint <= d.cmin::text::bigint)
 
 -- name: owes_arrivals
 -- And afterwards it lacks those rows for as long as they are owed.
@@ -182,6 +196,12 @@ ${read}
 
 -- name: name_of_partition
 SELECT oid::regclass::text FROM pg_class WHERE oid = ?::oid
+
+-- name: unreadable_has_pages
+-- A row if our role sees all of this partition only through its table, as when another role has made it.
+SELECT pg_relation_size(c.oid) > 0 FROM pg_inherits JOIN pg_class c ON c.oid = inhrelid
+WHERE c.oid::regclass::text = ?
+  AND (row_security_active(c.oid) OR NOT (has_table_privilege(c.oid, 'SELECT') AND has_schema_privilege(relnamespace, 'USAGE')))
 
 -- name: note_partition
 -- It may be dropped before any look, and leave no other trace than its documents.

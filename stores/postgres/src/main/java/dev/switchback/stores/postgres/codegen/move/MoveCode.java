@@ -118,7 +118,9 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
                 new LateKeyCode(blueprint).functions(move),
                 Sql.lines(LateCheck.of(blueprint), check -> check.function(template())),
                 ranges(),
-                template().render("move/move_loads#functions"),
+                template()
+                        .with("wasUnwatched", template().render("move/move_loads#was_unwatched"))
+                        .render("move/move_loads#functions"),
                 template()
                         .with("triggersAtTheEnd", template().render("shard/changes#at_the_end"))
                         .with("dataset", Sql.literal(blueprint.keys().names().dataset()))
