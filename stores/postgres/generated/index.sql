@@ -109,6 +109,9 @@ LEFT JOIN LATERAL (SELECT epoch, counter FROM "switchback_employees".versions t 
         FETCH _stream INTO entry;
         EXIT WHEN NOT FOUND;
         passed := passed + 1;
+        IF octet_length(entry.source) > 33554432 THEN
+          entry := "switchbackix_employees".cut_down(entry);
+        END IF;
         bytes := bytes + coalesce(octet_length(entry.source), 0);
         RETURN NEXT;
       END LOOP;
@@ -138,6 +141,9 @@ LEFT JOIN LATERAL (SELECT epoch, counter FROM "switchback_employees".versions t 
                  USING _parts[(passed - _step) * 1 + 1:passed * 1], _size LOOP
       IF entry.failure IS NOT NULL AND entry.source IS NULL THEN
         entry.source := "switchbackix_employees".salvage(_layout, entry.key);
+      END IF;
+      IF octet_length(entry.source) > 33554432 THEN
+        entry := "switchbackix_employees".cut_down(entry);
       END IF;
       IF getdatabaseencoding() <> 'UTF8' THEN
         BEGIN
@@ -255,6 +261,23 @@ BEGIN
   DELETE FROM "switchbackix_employees".outbox WHERE ctid = ANY (ARRAY(
     SELECT e.ctid FROM unnest("switchbackfn_employees".keys_of(_parts), _epochs, _counters) k(k1, epoch, counter),
       LATERAL (SELECT ctid FROM "switchbackix_employees".outbox t WHERE layout = _layout AND t."k1" = k.k1 AND (t.epoch, t.counter) <= (k.epoch, k.counter) OFFSET 0) e));
+END $$;
+
+CREATE FUNCTION switchbackix_employees.cut_down(_entry switchbackix_employees.entry) RETURNS switchbackix_employees.entry
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  _entry.failure := format('its document is over the limit of %s bytes', 33554432);
+  _entry.source := (
+    SELECT concat('{', string_agg(field, ',' ORDER BY place), '}')
+    FROM (SELECT field, place, sum(octet_length(field) + 1) OVER (ORDER BY octet_length(field), place) AS bytes
+          FROM json_each(_entry.source::json) WITH ORDINALITY f(name, value, place), concat(to_json(name), ':', value) field) fields
+    WHERE bytes < 2097152);
+  RETURN _entry;
+-- As for a NUL in a json column.
+EXCEPTION WHEN data_exception THEN
+  _entry.source := NULL;
+  RETURN _entry;
 END $$;
 
 CREATE FUNCTION switchbackix_employees.divide(_layout bigint) RETURNS void

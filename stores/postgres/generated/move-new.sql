@@ -877,6 +877,9 @@ BEGIN
     _slices := ARRAY(SELECT DISTINCT ((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer FROM unnest(_keys) k);
   END IF;
   _open := "switchbackfn_leave_requests".enter_slices(true, _slices);
+  IF getdatabaseencoding() <> 'UTF8' AND NOT (_open[1]).alone THEN
+    _ignored := "switchbackfn_leave_requests".require_unicode(_keys);
+  END IF;
   _ignored := concat("switchbackfn_leave_requests".admit_writer(_open), CASE WHEN (_open[1]).alone THEN "switchbackfn_leave_requests".note_written_alone() END);
   IF _wrapped NOT IN ('', 'all') THEN
     IF EXISTS (SELECT FROM unnest(_open) WHERE link::text <> _wrapped AND NOT alone) THEN
@@ -6902,6 +6905,16 @@ BEGIN
   END IF;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.require_unicode(_keys switchbackfn_leave_requests.key[]) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  PERFORM convert_to(_keys::text, 'UTF8');
+EXCEPTION WHEN character_not_in_repertoire OR untranslatable_character THEN
+  RAISE character_not_in_repertoire USING MESSAGE = 'switchback: a move cannot carry a key with bytes that are no Unicode text',
+    HINT = 'Spell it in UTF-8, or write it after contract.';
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.require_unreferred(_name text, _table text, _same_row text, _own text[], _gone anyarray, _changed anyarray) RETURNS void
     LANGUAGE plpgsql
     AS $_$
@@ -11925,6 +11938,10 @@ CREATE TABLE switchbackfn_leave_requests.loads_carried (
     upto text[]
 );
 
+CREATE TABLE switchbackfn_leave_requests.loads_presumed (
+    presumed boolean NOT NULL
+);
+
 CREATE TABLE switchbackfn_leave_requests."migration extract-leave uses this column" (
     id integer
 );
@@ -12885,6 +12902,9 @@ ALTER TABLE ONLY switchbackfn_leave_requests.late_keys
 
 ALTER TABLE ONLY switchbackfn_leave_requests.loads_carried
     ADD CONSTRAINT loads_carried_pkey PRIMARY KEY (link);
+
+ALTER TABLE ONLY switchbackfn_leave_requests.loads_presumed
+    ADD CONSTRAINT loads_presumed_pkey PRIMARY KEY (presumed);
 
 ALTER TABLE ONLY switchbackfn_leave_requests.spelled
     ADD CONSTRAINT spelled_pkey PRIMARY KEY (relation, name);
