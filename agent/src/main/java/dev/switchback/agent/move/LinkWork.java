@@ -61,6 +61,7 @@ public final class LinkWork implements ShardOrLink {
     private volatile boolean outdatedAlone;
     private final boolean detached;
     private final DetachWitness witness;
+    private final DetachedStore detachedStore;
     private final IntFunction<Fences> oldFencesOfLink;
     private volatile boolean sequencesGathered;
     private volatile String blocksRaisedIn = "";
@@ -94,6 +95,8 @@ public final class LinkWork implements ShardOrLink {
             var _ = ends.courier().tend(AgentReport.INTERVAL);
         });
         this.witness = new DetachWitness(() -> ends.old().fences().lastWrittenAlone(), System::nanoTime);
+        this.detachedStore = new DetachedStore(
+                () -> ends.next().fences().read().map(Standing::highestEpoch).orElse(Epoch.NONE));
         this.detached = stage(orders) == MigrationOrders.Stage.DETACHED;
     }
 
@@ -169,8 +172,8 @@ public final class LinkWork implements ShardOrLink {
             boolean trusted =
                     own.boot() != null && ShardFacts.oldBootOf(own.boot()).equals(old.boot());
             Optional<Look> look = Optional.ofNullable(ofOld)
-                    .map(held ->
-                            alone(old, ShardFacts.bootOfLink(old.boot(), ""), trusted && held.valid(), held, null));
+                    .map(held -> alone(old, ShardFacts.bootOfLink(old.boot(), ""), trusted && held.valid(), held, null))
+                    .map(seen -> trusted ? seen : unlessAttachedSince(seen, own, old.boot()));
             return new Sighting(own.epoch(), look, false, old.boot(), null);
         }
         suspended = ofOld != null && ofOld.valid() && ofOld.alone() && ofOld.suspended();
@@ -209,6 +212,24 @@ public final class LinkWork implements ShardOrLink {
                         false,
                         List.of()));
         return new Look(seen.number(), facts, false, false, 0, 0, 0, seen.replicaLag());
+    }
+
+    /** A link that is not alone, at an epoch that the controllers never gave it, halts its dataset. */
+    private Look unlessAttachedSince(Look seen, ShardOrders own, String oldRun) {
+        ShardFacts known = seen.facts();
+        Epoch ofNew = detachedStore.highestEpoch(oldRun);
+        if (!ofNew.isAfter(own.epoch().max(known.epoch()))) {
+            return seen;
+        }
+        ShardFacts ahead = new ShardFacts(
+                known.boot(),
+                false,
+                ofNew,
+                known.routes(),
+                known.layout(),
+                null,
+                new MoveFacts(false, false, List.of()));
+        return new Look(seen.number(), ahead, false, false, 0, 0, 0, seen.replicaLag());
     }
 
     private List<Blocker> cutoverBlockers(SideLook old, SideLook next, Standing ofOld) {

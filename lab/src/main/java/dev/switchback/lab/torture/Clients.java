@@ -147,7 +147,9 @@ final class Clients implements AutoCloseable {
                         fleet,
                         leave,
                         main),
-                retypes() ? new Retype(relocate, wallets, commander, RETYPES_OF_WALLETS) : relocate);
+                retypes() && !walletsAreAGroup()
+                        ? new Retype(relocate, wallets, commander, RETYPES_OF_WALLETS)
+                        : relocate);
     }
 
     /** For when the faults have ended: no slice and no controller may be left behind. */
@@ -239,7 +241,7 @@ final class Clients implements AutoCloseable {
     }
 
     private boolean walletsAreAGroup() {
-        return !retypes() && Math.floorMod(rig.employees().seed(), 4) >= 2;
+        return Math.floorMod(rig.employees().seed(), 4) >= 2;
     }
 
     private void adoptAll(Map<String, String> backends, Plans plans) {

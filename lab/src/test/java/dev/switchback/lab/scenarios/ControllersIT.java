@@ -153,6 +153,31 @@ class ControllersIT extends OperationsScenario {
         expectPayInBothStores(ANN, "2");
     }
 
+    @Test
+    void aDetachThatIsRestoredWithItsOldStoreDoesNotPassOverALaterCutover() {
+        moves = true;
+        String early = cluster.file("early.json", "");
+        String late = cluster.file("late.json", "");
+        start("--wait");
+        run("rollback", "--detach");
+        operator.run("controllers", "backup", early);
+        List<Runnable> oldDisks = List.of(cluster.snapshotDisk("main-0"), cluster.snapshotDisk("main-1"));
+        startAndCutOver();
+        records.put(ANN, employee(history(1))).expect(201);
+        operator.run("controllers", "backup", late);
+
+        oldDisks.forEach(Runnable::run);
+        restoreControllers(early);
+        awaitTrouble("log_behind", "main-0");
+        assertThat(blockersOf(Operator.REFUSED, "rollback", migration, "--all").codes())
+                .contains("log_behind");
+
+        restoreControllers(late);
+        await("the write is read", () -> records.get(ANN).status() == 200);
+        awaitRestAt(Phase.WINDOW);
+        expectPayInBothStores(ANN, "1");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void routersOutlastEmptyControllersAndKeepARestoreFromRevivingAToken(boolean restarting) {

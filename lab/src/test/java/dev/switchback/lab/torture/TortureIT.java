@@ -6,22 +6,24 @@ import dev.switchback.protocol.Json;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 class TortureIT {
     private static final int MIGRATIONS = 5;
 
-    /** The limit leaves room for a stuck step to be reported as one. */
-    @Test
+    /** Seed 15 has a group, a swapped name and stores that may be suspended. The limit leaves room to report a stuck step. */
+    @ParameterizedTest
+    @ValueSource(strings = {"1", "15"})
     @Timeout(value = 10, unit = TimeUnit.MINUTES)
-    void everyKindOfMigrationGoesForwardAndBackUnderFaultsWithNoViolation() {
+    void everyKindOfMigrationGoesForwardAndBackUnderFaultsWithNoViolation(String seed) {
         StringWriter printed = new StringWriter();
 
         int exitCode = Torture.commandLine()
                 .setOut(new PrintWriter(printed, true))
-                .execute("--seed", "1", "--duration", "30s", "--rate", "100");
+                .execute("--seed", seed, "--duration", "30s", "--rate", "100");
 
         assertThat(exitCode).as(printed.toString()).isZero();
         JsonNode report = Json.MAPPER.readTree(printed.toString());

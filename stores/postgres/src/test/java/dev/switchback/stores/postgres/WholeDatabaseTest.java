@@ -137,6 +137,25 @@ class WholeDatabaseTest {
     }
 
     @Test
+    void aWordOfALaterFunctionKeepsNoViewAndOneOfOursKeepsNothing() throws Exception {
+        try (MoveRig rig = MoveRig.ofGroup(TABLE + "CREATE VIEW links AS TABLE team; CREATE TYPE stamps AS ENUM ()")
+                .start()
+                .fill()) {
+            Database next = rig.next.getFirst();
+            String ours = next.texts("SELECT nspname FROM pg_namespace WHERE nspname ~ '^switchbacksql_'")
+                    .getFirst();
+            next.alter("""
+                    CREATE FUNCTION greeting() RETURNS text LANGUAGE sql AS $$SELECT 'see the links'$$;
+                    CREATE FUNCTION %s.later() RETURNS int LANGUAGE sql AS 'SELECT 1 AS stamps'""".formatted(ours));
+
+            rig.remove();
+
+            assertThat(next.texts("SELECT concat(greeting(), to_regclass('links'), to_regtype('stamps'))"))
+                    .containsExactly("see the links");
+        }
+    }
+
+    @Test
     void aViewOrFunctionThatChangesMeanwhileHoldsUpTheCutover() throws SQLException {
         String view = "CREATE OR REPLACE VIEW names AS SELECT name FROM team";
         try (MoveRig rig = MoveRig.ofGroup(TABLE + view).start().fill()) {

@@ -15,7 +15,15 @@ public record InUse(Session session, Names names) {
     public List<Added> unused(List<Added> made) {
         List<Added> kept = session.plainQuery(
                 template(made)
-                        .with("ourSchemas", Sql.textArray(List.of(names.code(), names.move(), names.state())))
+                        .with(
+                                "ourSchemas",
+                                Sql.textArray(List.of(
+                                        names.code(),
+                                        names.move(),
+                                        names.state(),
+                                        names.sql(),
+                                        names.oldCode(),
+                                        names.spentCode())))
                         .render("catalog/in_use#kept"),
                 row -> made.get(row.getInt(1) - 1));
         return made.stream().filter(object -> !kept.contains(object)).toList();

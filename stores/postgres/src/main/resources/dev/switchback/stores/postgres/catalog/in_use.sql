@@ -3,7 +3,7 @@
 -- name: kept
 -- The places, from 1, of the objects that must stay. The server records most uses, but not those in a function's body, so bodies
 -- are searched for the name. A plain word is weak evidence, and counts only in a function that is younger than the object.
--- An age turns negative after 2^31 transactions, and any function then counts.
+-- An age turns negative after 2^31 transactions, and any function then counts. No word keeps a view, which goes with its tables.
 WITH RECURSIVE made AS (
   SELECT place, type, class, id, (pg_identify_object(class, id, 0)).name AS word,
          (SELECT min(age(xmin)) FROM pg_depend WHERE (classid, objid, refclassid) = (class, id, 'pg_namespace'::regclass)) AS age
@@ -33,7 +33,7 @@ use(place, class, id) AS (
   SELECT m.place, p.tableoid, p.oid
   FROM made m, LATERAL (SELECT CASE m.class WHEN 'pg_proc'::regclass THEN (SELECT proname FROM pg_proc WHERE oid = m.id)
                                             WHEN 'pg_type'::regclass THEN (SELECT typname FROM pg_type WHERE oid = m.id) ELSE m.word END) own(name), pg_proc p
-  WHERE p.oid >= 16384 AND m.class <> 'pg_namespace'::regclass AND (m.class = 'pg_proc'::regclass OR age(p.xmin) < m.age OR m.age < 0)
+  WHERE p.oid >= 16384 AND m.type NOT IN ('schema', 'view', 'materialized view', 'index') AND (m.class = 'pg_proc'::regclass OR age(p.xmin) < m.age OR m.age < 0)
     AND strpos(lower(p.prosrc), lower(own.name)) > 0
     AND p.prosrc ~* concat('(?<![[:alnum:]_$])', regexp_replace(own.name, '\W', '\\\&', 'g'), CASE m.class WHEN 'pg_proc'::regclass THEN '"?\s*\(' ELSE '(?![[:alnum:]_$])' END)),
 -- A table never stays, so whatever rests on one still stops the step.

@@ -1,0 +1,57 @@
+package dev.switchback.agent.move;
+
+import dev.switchback.protocol.Epoch;
+import dev.switchback.stores.api.StoreException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/**
+ * Asks a detached new store how far it has come. If the controllers and the old store have both been restored, only that store
+ * knows that it was attached again since.
+ */
+final class DetachedStore {
+    /** It may be gone for good, and the old store waits meanwhile. */
+    private static final Duration PATIENCE = Duration.ofSeconds(15);
+
+    private static final Duration BETWEEN_TRIES = Duration.ofMillis(100);
+    private static final int UNREACHED_TRIES = 5;
+
+    private final Supplier<Epoch> store;
+    private String askedIn = "";
+    private Epoch answer = Epoch.NONE;
+
+    DetachedStore(Supplier<Epoch> store) {
+        this.store = store;
+    }
+
+    /** For one caller. It is asked once for each run of the old server. {@link Epoch#NONE} if it did not answer. */
+    Epoch highestEpoch(String oldRun) {
+        if (!oldRun.equals(askedIn)) {
+            CompletableFuture<Epoch> asked =
+                    new CompletableFuture<Epoch>().orTimeout(PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
+            Thread.startVirtualThread(() -> ask(asked));
+            answer = asked.exceptionally(_ -> Epoch.NONE).join();
+            askedIn = oldRun;
+        }
+        return answer;
+    }
+
+    /** One that is only busy is asked until the time is up. */
+    private void ask(CompletableFuture<Epoch> asked) {
+        for (int unreached = 0; unreached < UNREACHED_TRIES && !asked.isDone(); ) {
+            try {
+                asked.complete(store.get());
+            } catch (StoreException e) {
+                unreached += e.kind() == StoreException.Kind.UNREACHABLE ? 1 : 0;
+                try {
+                    Thread.sleep(BETWEEN_TRIES);
+                } catch (InterruptedException _) {
+                    return;
+                }
+            }
+        }
+        asked.complete(Epoch.NONE);
+    }
+}

@@ -1,0 +1,28 @@
+# A restored detach passed over a later cutover
+Status: fixed, unless the new store is silent. Row: none. Check: `oper-restored-detach-ignores-new-store`
+
+## Who found it
+An independent tester (a model).
+
+## How it showed
+The controllers and the old store were restored to a moment at which the move was detached. It had since been attached again, cut over and written. The old store served
+alone with its earlier rows, and `rollback --all` dropped the only copy of the later ones. The new store was up throughout.
+
+## Cause
+A detached link's look covers only the old store, which agreed with the restored log. The recovery then leapt past the new store's epochs without having read them.
+
+## Fix
+When a detached link's old server is in a run that nobody has admitted, the agent asks the new store for its highest epoch (`DetachedStore`). One that is past the orders' is
+reported as the link's own, so the dataset halts with `log_behind`, as for any forgotten step. A later backup of the controllers then has the old store filled.
+
+## Test
+`ControllersIT.aDetachThatIsRestoredWithItsOldStoreDoesNotPassOverALaterCutover`.
+
+## Cost
+A detached move's old server that restarts waits up to 15 s longer if the new store is silent.
+
+## What failed on the way
+The first form asked once, for 3 s. The test then failed at a load average of 300 and passed at 120. We did not see why that question failed, and took it for a busy store.
+
+## What is left
+A new store that does not answer then is taken for gone. Waiting for it would undo what a detach is for, and neither restored disk has any trace of the later steps.
