@@ -10,4 +10,4 @@
 
 **Test.** `AmendmentsTest.withNoChangeItStillReplacesAVoidVerdict`.
 
-**Not taken.** Keeping the verdict across a group's `TRUNCATE`. A table's new file does not tell that from a rewrite in the same transaction.
+**A wrong guess.** We took it that a verdict could not outlast a `TRUNCATE`. [It now does](truncate-declines-cutover.md), and this fix serves rewrites.

@@ -241,7 +241,7 @@ CREATE DOMAIN switchbacksql_leave_requests.latch AS boolean
 
 CREATE FUNCTION switchback_leave_requests.is_at_home(token text) RETURNS boolean
     LANGUAGE sql STABLE
-    AS $$SELECT '"switchback_leave_requests".boot'::pg_catalog.regclass::pg_catalog.oid OPERATOR(pg_catalog.=) 17148::pg_catalog.oid AND token OPERATOR(pg_catalog.<>) '' AND pg_catalog.starts_with(pg_catalog.pg_relation_filepath('"switchback_leave_requests".boot'), 'base/13573/')$$;
+    AS $$SELECT '"switchback_leave_requests".boot'::pg_catalog.regclass::pg_catalog.oid OPERATOR(pg_catalog.=) 17154::pg_catalog.oid AND token OPERATOR(pg_catalog.<>) '' AND pg_catalog.starts_with(pg_catalog.pg_relation_filepath('"switchback_leave_requests".boot'), 'base/13573/')$$;
 
 CREATE FUNCTION switchback_leave_requests.leave_home() RETURNS trigger
     LANGUAGE plpgsql SECURITY DEFINER
@@ -6205,7 +6205,8 @@ LATERAL (SELECT CASE WHEN d.objsubid > 0 THEN 'COLUMN' WHEN named.type = 'table 
                      ELSE upper(named.type) END || ' ' || named.identity,
                 'BEGIN COMMENT ON %s IS %L; EXCEPTION WHEN undefined_object OR undefined_table THEN NULL; END') s(target, tolerant)) s(holder, root, kind, name, definition, make, unmake)
     UNION ALL SELECT holder, kind, '', definition, NULL, NULL, mark, purpose, root, NULL FROM (-- A rewrite, a TRUNCATE, and a partition that comes or goes all change rows with no write.
-SELECT holder, root, 'storage', NULL, concat_ws(' ', oid, relfilenode), 'record' FROM t
+SELECT holder, root, 'storage', NULL, concat_ws(' ', oid, coalesce((SELECT stands_for FROM "switchbackfn_leave_requests".emptied_files WHERE (id, file) = (oid, relfilenode)), relfilenode)),
+       'record' FROM t
 UNION ALL
 -- So does a crash, to an unlogged table, and it leaves the same file. A logged one has the same rows in every run.
 SELECT holder, root, 'run', NULL, concat((SELECT token FROM "switchback_leave_requests".boot)), 'record' FROM t WHERE relpersistence = 'u'
@@ -9235,8 +9236,13 @@ BEGIN
   IF "switchbackfn_leave_requests".is_closed_between(0, _epoch) THEN
     WITH ended AS (
       DELETE FROM "switchbackmv_leave_requests".loans l USING unnest(_loans::"switchbackmv_leave_requests".loans[]) back
-      WHERE (l.name, l.lent_at) = (back.name, back.lent_at) AND back.lent_at < _epoch RETURNING back.*)
-    SELECT array_agg(ROW(name, high, high, place, called)::"switchbackfn_leave_requests".shift) INTO _shifts FROM ended;
+      WHERE (l.name, l.lent_at) = (back.name, back.lent_at) AND back.lent_at < _epoch RETURNING back.*),
+    -- The new store has declined this epoch. The row stays, so that a late call lends nothing again.
+    unused AS (
+      UPDATE "switchbackmv_leave_requests".loans l SET returned_at = _epoch FROM unnest(_loans::"switchbackmv_leave_requests".loans[]) back
+      WHERE (l.name, l.lent_at, l.high) = (back.name, back.lent_at, back.high) AND back.lent_at = _epoch AND l.returned_at IS NULL
+      RETURNING back.*)
+    SELECT array_agg(ROW(name, high, high, place, called)::"switchbackfn_leave_requests".shift) INTO _shifts FROM (TABLE ended UNION ALL TABLE unused) back;
     -- The row makes this happen once. A table that stays may have drawn since, so its sequence only rises.
     WITH taken AS (
       INSERT INTO "switchbackmv_leave_requests".loans AS l SELECT * FROM unnest(_loans::"switchbackmv_leave_requests".loans[]) WHERE lent_at = _epoch
@@ -10088,6 +10094,14 @@ CREATE FUNCTION switchbackfn_leave_requests.withdraw(_link integer) RETURNS swit
   RETURNING size, (array_fill(NULL::bigint, ARRAY[16]) || (stamps::bigint[])[16 + 1])::text,
             keys, epochs, counters, records, unfit, units, sequences, settled
 $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.without_casts_of_lists(_definition text) RETURNS text
+    LANGUAGE sql IMMUTABLE
+    AS $_$
+  SELECT regexp_replace(
+    regexp_replace(_definition, $re$[(]?((?:'[^']*')+::character varying)[)]?::text(?=, |[]])$re$, $re$\1$re$, 'g'),
+    $re$[(]?(ARRAY[[](?:(?:'[^']*')+::character varying(?:, )?)+[]])[)]?::text[[][]]$re$, $re$\1$re$, 'g')
+$_$;
 
 CREATE FUNCTION switchbackfn_leave_requests.without_dropped(_rows jsonb, _dropped text[]) RETURNS SETOF jsonb
     LANGUAGE sql IMMUTABLE
@@ -11467,7 +11481,11 @@ CREATE VIEW switchbackfn_leave_requests.redefined AS
                 END AS with_holder
            FROM (switchbackfn_leave_requests.agreed a
              FULL JOIN present p USING (holder, kind, name))
-          WHERE ((a.definition IS DISTINCT FROM p.definition) OR (a.place <> p.place))
+          WHERE ((a.place <> p.place) OR
+                CASE
+                    WHEN (a.definition IS DISTINCT FROM p.definition) THEN (switchbackfn_leave_requests.without_casts_of_lists(a.definition) IS DISTINCT FROM switchbackfn_leave_requests.without_casts_of_lists(p.definition))
+                    ELSE NULL::boolean
+                END)
         )
  SELECT changed.holder,
     changed.kind,
@@ -11861,6 +11879,12 @@ UNION (
         EXCEPT
          SELECT added_columns.origin AS concat_ws
            FROM switchbackfn_leave_requests.added_columns
+);
+
+CREATE TABLE switchbackfn_leave_requests.emptied_files (
+    id oid NOT NULL,
+    file oid NOT NULL,
+    stands_for oid NOT NULL
 );
 
 CREATE VIEW switchbackfn_leave_requests.given_keys AS
@@ -12890,6 +12914,9 @@ ALTER TABLE ONLY switchbackfn_leave_requests.carried
 
 ALTER TABLE ONLY switchbackfn_leave_requests.cascade_stop
     ADD CONSTRAINT cascade_stop_pkey PRIMARY KEY (id) INCLUDE (tables);
+
+ALTER TABLE ONLY switchbackfn_leave_requests.emptied_files
+    ADD CONSTRAINT emptied_files_pkey PRIMARY KEY (id);
 
 ALTER TABLE ONLY switchbackfn_leave_requests.held_back
     ADD CONSTRAINT held_back_pkey PRIMARY KEY (k1, k2);

@@ -3411,7 +3411,8 @@ LATERAL (SELECT CASE WHEN d.objsubid > 0 THEN 'COLUMN' WHEN named.type = 'table 
                      ELSE upper(named.type) END || ' ' || named.identity,
                 'BEGIN COMMENT ON %s IS %L; EXCEPTION WHEN undefined_object OR undefined_table THEN NULL; END') s(target, tolerant)) s(holder, root, kind, name, definition, make, unmake)
     UNION ALL SELECT holder, kind, '', definition, NULL, NULL, mark, purpose, root, NULL FROM (-- A rewrite, a TRUNCATE, and a partition that comes or goes all change rows with no write.
-SELECT holder, root, 'storage', NULL, concat_ws(' ', oid, relfilenode), 'record' FROM t
+SELECT holder, root, 'storage', NULL, concat_ws(' ', oid, coalesce((SELECT stands_for FROM "switchbackfn_employees".emptied_files WHERE (id, file) = (oid, relfilenode)), relfilenode)),
+       'record' FROM t
 UNION ALL
 -- So does a crash, to an unlogged table, and it leaves the same file. A logged one has the same rows in every run.
 SELECT holder, root, 'run', NULL, concat((SELECT token FROM "switchback_employees".boot)), 'record' FROM t WHERE relpersistence = 'u'
@@ -5835,6 +5836,14 @@ BEGIN
   RETURN _value;
 END $_$;
 
+CREATE FUNCTION switchbackfn_employees.without_casts_of_lists(_definition text) RETURNS text
+    LANGUAGE sql IMMUTABLE
+    AS $_$
+  SELECT regexp_replace(
+    regexp_replace(_definition, $re$[(]?((?:'[^']*')+::character varying)[)]?::text(?=, |[]])$re$, $re$\1$re$, 'g'),
+    $re$[(]?(ARRAY[[](?:(?:'[^']*')+::character varying(?:, )?)+[]])[)]?::text[[][]]$re$, $re$\1$re$, 'g')
+$_$;
+
 CREATE FUNCTION switchbackfn_employees.words(_sql text) RETURNS TABLE(sort text, schema name, word name)
     LANGUAGE plpgsql IMMUTABLE ROWS 20
     AS $_$
@@ -7031,7 +7040,11 @@ CREATE VIEW switchbackfn_employees.redefined AS
                 END AS with_holder
            FROM (switchbackfn_employees.agreed a
              FULL JOIN present p USING (holder, kind, name))
-          WHERE ((a.definition IS DISTINCT FROM p.definition) OR (a.place <> p.place))
+          WHERE ((a.place <> p.place) OR
+                CASE
+                    WHEN (a.definition IS DISTINCT FROM p.definition) THEN (switchbackfn_employees.without_casts_of_lists(a.definition) IS DISTINCT FROM switchbackfn_employees.without_casts_of_lists(p.definition))
+                    ELSE NULL::boolean
+                END)
         )
  SELECT changed.holder,
     changed.kind,
@@ -7387,6 +7400,12 @@ UNION ALL
    FROM pg_database
   WHERE (pg_database.datname = current_database());
 
+CREATE TABLE switchbackfn_employees.emptied_files (
+    id oid NOT NULL,
+    file oid NOT NULL,
+    stands_for oid NOT NULL
+);
+
 CREATE VIEW switchbackfn_employees.given_keys AS
  SELECT carried.holder,
     carried.kind,
@@ -7608,6 +7627,9 @@ ALTER TABLE ONLY switchbackfn_employees.carried
 
 ALTER TABLE ONLY switchbackfn_employees.cascade_stop
     ADD CONSTRAINT cascade_stop_pkey PRIMARY KEY (id) INCLUDE (tables);
+
+ALTER TABLE ONLY switchbackfn_employees.emptied_files
+    ADD CONSTRAINT emptied_files_pkey PRIMARY KEY (id);
 
 ALTER TABLE ONLY switchbackfn_employees.postponed
     ADD CONSTRAINT postponed_pkey PRIMARY KEY (k1);

@@ -1,6 +1,7 @@
 package dev.switchback.stores.api;
 
 import dev.switchback.protocol.Blocker;
+import java.lang.module.ModuleDescriptor.Version;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,6 +32,7 @@ public record Environment(String name, Map<String, Trait> traits, Set<String> va
      * @param otherwise the subject whose value holds in a store that lacks this one
      * @param toGive advice, in which {@code {value}} is the old store's. With none, the new store may lack it.
      * @param toTake with none, the new store may have it alone
+     * @param orLater the value is a version, and the new store may have a later one
      */
     public record Trait(
             String code,
@@ -40,7 +42,13 @@ public record Environment(String name, Map<String, Trait> traits, Set<String> va
             List<String> within,
             @Nullable String otherwise,
             @Nullable String toGive,
-            @Nullable String toTake) {}
+            @Nullable String toTake,
+            boolean orLater) {
+
+        boolean isMetBy(String wanted, String held) {
+            return orLater && Version.parse(held).compareTo(Version.parse(wanted)) >= 0;
+        }
+    }
 
     public static Environment of(String name, List<Trait> traits) {
         Map<String, Trait> bySubject = new LinkedHashMap<>();
@@ -90,7 +98,9 @@ public record Environment(String name, Map<String, Trait> traits, Set<String> va
     private Optional<Blocker> difference(Trait trait, Environment next) {
         Optional<String> wanted = valueOf(trait.subject()).or(() -> valueOf(trait.otherwise()));
         Optional<String> held = next.valueOf(trait.subject()).or(() -> next.valueOf(trait.otherwise()));
-        if (wanted.equals(held) || (held.isPresent() && varying.contains(trait.subject()))) {
+        if (wanted.equals(held)
+                || (wanted.isPresent() && held.isPresent() && trait.isMetBy(wanted.get(), held.get()))
+                || (held.isPresent() && varying.contains(trait.subject()))) {
             return Optional.empty();
         }
         String message = wanted.isEmpty()

@@ -86,6 +86,35 @@ class EnvironmentsTest {
         }
     }
 
+    @Test
+    void planRefusesAnEarlierExtensionAnotherForeignTableAndOtherFormats() throws SQLException {
+        String foreign = """
+                CREATE FOREIGN DATA WRAPPER far; CREATE SERVER far FOREIGN DATA WRAPPER far;
+                CREATE FOREIGN TABLE rates (rate int) SERVER far OPTIONS (year '%s');""";
+        try (MoveRig rig = MoveRig.ofGroup(TABLE)) {
+            Database next = Database.newStore();
+            rig.next.add(next);
+            rig.old.alterAsSuperuser(
+                    foreign.formatted(2026) + "CREATE EXTENSION citext; CREATE EXTENSION hstore VERSION '1.4'");
+            next.alterAsSuperuser(
+                    foreign.formatted(2025) + "CREATE EXTENSION citext VERSION '1.4'; CREATE EXTENSION hstore");
+
+            assertThatThrownBy(rig::start)
+                    .hasMessageContainingAll(
+                            "the version of the extension citext", "differ in the foreign table public.rates")
+                    .hasMessageNotContaining("hstore");
+        }
+        try (MoveRig rig = new MoveRig(TABLE, Json.MAPPER.readTree("{\"pay\": [\"id\"]}"))) {
+            // ALTER DATABASE takes no locale that the machine lacks.
+            rig.old.alterAsSuperuser(named("""
+                    ALTER DATABASE {db} SET lc_numeric = 'POSIX';
+                    UPDATE pg_db_role_setting SET setconfig = setconfig || '{lc_time=de_DE.utf8}'
+                    FROM pg_database d WHERE (d.oid, datname) = (setdatabase, '{db}')""", rig.old));
+
+            assertThatThrownBy(rig::start).hasMessageContaining("lc_time").hasMessageNotContaining("lc_numeric");
+        }
+    }
+
     private static MoveRig withRoles(MoveRig rig) throws SQLException {
         rig.next.add(Database.newStore());
         for (Database store : List.of(rig.old, rig.next.getFirst())) {

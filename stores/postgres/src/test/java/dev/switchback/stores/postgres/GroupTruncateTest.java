@@ -35,6 +35,23 @@ class GroupTruncateTest {
     }
 
     @Test
+    void itKeepsTheVerdictUnlessTheTableIsAlsoRewritten() throws SQLException {
+        try (MoveRig rig =
+                MoveRig.ofGroup(SCHEMA + "; CREATE SEQUENCE ticket").start().fill()) {
+            Rig.served(rig.wrapped("TRUNCATE sale, person"));
+            Rig.served(rig.wrapped("TRUNCATE sale"));
+            assertThat(rig.isHandoffDeclined()).isFalse();
+
+            Rig.served(rig.wrapped("TRUNCATE sale"));
+            assertThat(rig.rollBack().isHandoffDeclined()).isFalse();
+
+            rig.rollBack().old.alter("CLUSTER team USING team_pkey; TRUNCATE team CASCADE");
+            assertThat(rig.isHandoffDeclined()).isTrue();
+            assertThat(rig.old.texts("SELECT nextval('ticket')")).containsExactly("1");
+        }
+    }
+
+    @Test
     void afterCutoverItMustNameTheTablesThatReferToItOrCascade() throws SQLException {
         try (MoveRig rig = MoveRig.ofGroup(SCHEMA).start().fill().cutOver()) {
             assertThatThrownBy(() -> rig.wrapped("TRUNCATE team")).hasFieldOrPropertyWithValue("SQLState", "0A000");

@@ -3,6 +3,7 @@ package dev.switchback.stores.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.stores.api.Fences;
 import dev.switchback.stores.api.MaterializedViews;
 import dev.switchback.stores.api.MaterializedViews.Age;
@@ -56,6 +57,19 @@ class MaterializedViewsTest {
         rig.rollBack();
         assertThat(rig.old.texts(ALL)).containsExactly("3 6 1");
         assertThat(rig.faults()).isEmpty();
+    }
+
+    @Test
+    void noneIsRepeatedWhileARecordIsAMisfit() throws SQLException {
+        next.alter("ALTER TABLE team ADD CONSTRAINT lone CHECK (id = 1)");
+        addAndRefresh();
+        MaterializedViews views = rig.side(false).materializedViews().orElseThrow();
+        agesIn(true).forEach(age -> views.catchUpWith(age, false));
+
+        next.alter("ALTER TABLE team DROP CONSTRAINT lone");
+        rig.amend().repair(MigrationOrders.RepairSource.OLD).cutOver();
+
+        assertThat(next.texts(ALL)).containsExactly("2 4 1");
     }
 
     @Test

@@ -81,6 +81,25 @@ class WholeDatabaseTest {
     }
 
     @Test
+    void suchAListIsNoChangeOnceTheServerHasReadItsOwnPrintOfIt() throws SQLException {
+        String trigger = "TRIGGER chosen BEFORE UPDATE ON job FOR EACH ROW WHEN (NEW.state IN ('a', '%s'))"
+                + " EXECUTE FUNCTION suppress_redundant_updates_trigger()";
+        try (MoveRig rig =
+                MoveRig.ofGroup(SHOP + "; CREATE " + trigger.formatted("b")).start()) {
+            String changed = "SELECT name FROM " + Names.of(Fixtures.DATASET).code() + ".redefined";
+            rig.old.alter("ALTER TABLE job DROP CONSTRAINT job_state_check, ADD "
+                    + rig.old
+                            .texts(
+                                    "SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname = 'job_state_check'")
+                            .getFirst());
+            assertThat(rig.old.texts(changed)).isEmpty();
+
+            rig.old.alter("CREATE OR REPLACE " + trigger.formatted("c"));
+            assertThat(rig.old.texts(changed)).contains("chosen");
+        }
+    }
+
+    @Test
     void planFindsNoMisfitsToLookAheadFor() throws SQLException {
         try (MoveRig rig = MoveRig.ofGroup(TABLE)) {
             assertThat(rig.lookAhead().misfits()).isEmpty();

@@ -27,6 +27,9 @@ public record Environments(boolean ofAGroup, boolean whole, List<String> tables,
             "default_transaction_isolation",
             "default_text_search_config",
             "timezone_abbreviations",
+            "lc_monetary",
+            "lc_numeric",
+            "lc_time",
             "bytea_output",
             "standard_conforming_strings",
             "array_nulls",
@@ -54,8 +57,8 @@ public record Environments(boolean ofAGroup, boolean whole, List<String> tables,
                                 .map(name -> name.toLowerCase(Locale.ROOT))
                                 .distinct()
                                 .toList()));
-        for (String part :
-                List.of("roles", "powers", "settings", "rights", "extensions", "letters", "handmade", "attached")) {
+        for (String part : List.of(
+                "roles", "powers", "settings", "rights", "extensions", "versions", "letters", "handmade", "attached")) {
             values = values.with(part, "\n" + values.render(QUERIES + part) + "\n");
         }
         List<Environment.Trait> traits =

@@ -29,7 +29,8 @@ public final class ExtensionRows {
                     null,
                     "copy its contents there, and let our role read it in both stores; or, if each server may have its own, declare so in both: "
                             + new Declaration((sequence ? "SEQUENCE " : "TABLE ") + name, "stays").statement(),
-                    null);
+                    null,
+                    false);
         }
     }
 

@@ -33,6 +33,10 @@ record PostgresMaterializedViews(DatasetShard datasetShard, boolean isOld) imple
             if (!session.isTrue(query("has_all_records"), hasAllRecords)) {
                 throw StoreException.notReady("a materialized view waits for its store's readmit");
             }
+            if (!isOld && !hasAllRecords && session.isTrue(query("is_unfit_mirror"))) {
+                // It stays behind until its records are right, and the store declines any cutover until then.
+                return;
+            }
             session.records(query("ages"), Age.class).stream()
                     .filter(own -> own.name().equals(other.name()) && own.isBehind(other))
                     .forEach(own -> repeat(session, own, other));

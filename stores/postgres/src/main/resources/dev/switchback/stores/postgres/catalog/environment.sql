@@ -24,8 +24,9 @@ given AS (
   FROM pg_db_role_setting, pg_options_to_table(setconfig)
   WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
   ORDER BY 1, 2, setdatabase DESC)
-SELECT 'unfit_server' AS code, subject, value, binding, within, otherwise, to_give, to_take FROM (
-  SELECT 1, * FROM (${roles}) t
+SELECT 'unfit_server' AS code, subject, value, binding, within, otherwise, to_give, to_take, turn = 0 AS or_later FROM (
+  SELECT 0, * FROM (${versions}) t
+  UNION ALL SELECT 1, * FROM (${roles}) t
   UNION ALL SELECT 2, * FROM (${powers}) t
   UNION ALL SELECT 3, * FROM (${settings}) t
   UNION ALL SELECT 4, * FROM (${rights}) t WHERE ${whole}
@@ -76,6 +77,8 @@ SELECT 'the setting ' || g.name || coalesce(' of ' || r.rolname, ''),
        CASE WHEN g.name ~ '^(search_path|temp_tablespaces|\w+_preload_libraries)$' AND value NOT IN ('', '""')
               THEN (SELECT string_agg(regexp_replace(part[1], '^\$user$', '"$user"'), ', ')
                     FROM regexp_matches(value, '((?:"[^"]*"|[^\s,"])+)', 'g') part)
+            WHEN g.name IN ('lc_monetary', 'lc_numeric', 'lc_time')
+              THEN quote_literal(regexp_replace(regexp_replace(value, '^(C|POSIX)([.].*)?$', 'C'), '[.]utf-?8', '.UTF-8', 'i'))
             ELSE quote_literal(CASE WHEN (g.name, value) = ('timezone', 'Etc/UTC') THEN 'UTC' ELSE value END) END,
        CASE WHEN g.name = ANY (${meaningful}) THEN true
             -- That is how an operator closes a server to writes.
@@ -161,6 +164,17 @@ LEFT JOIN pg_init_privs i ON (i.classoid, i.objoid, i.objsubid) = (class, id, 0)
 WHERE grantee = 0 OR NOT (grantee = owner OR r.ours OR r.rolsuper
                           OR EXISTS (SELECT FROM aclexplode(nullif(acl, '{}')) p WHERE (p.grantee, p.privilege_type) = (0, x.privilege_type)))
 
+-- name: versions
+-- Of the extensions that both stores have, and that what moves can use.
+SELECT subject, version, ${whole} OR EXISTS (
+         SELECT FROM unnest(${tables}) name JOIN pg_depend used ON (used.classid, used.objid) = ('pg_class'::regclass, to_regclass(name))
+         JOIN pg_depend part ON (part.classid, part.objid) = (used.refclassid, used.refobjid) AND part.refobjid = e.oid AND part.deptype = 'e'),
+       ARRAY['the extension ' || extname], NULL::text, format('run in the new store: ALTER EXTENSION %I UPDATE; -- to {value} or later', extname), NULL::text
+FROM pg_extension e, concat('the version of the extension ', extname) subject, substring(extversion, '^\d{1,9}(?:[.]\d{1,9})?') version
+WHERE version IS NOT NULL
+UNION ALL
+SELECT 'the extension ' || extname, '', false, '{}', NULL, NULL, NULL FROM pg_extension
+
 -- name: letters
 -- Which letters have a case, whatever the locale's name. Libraries agree on these. In some encodings they could not be sent.
 SELECT 'the letters that lower, upper, ILIKE and citext know, which LC_CTYPE or the locale decides'::text,
@@ -182,6 +196,11 @@ FROM (
   SELECT d.tableoid, d.oid, true, concat(tmplname, dictinitoption) FROM pg_ts_dict d JOIN pg_ts_template t ON t.oid = dicttemplate
   UNION ALL
   SELECT tableoid, oid, ${whole}, concat((pg_identify_object('pg_proc'::regclass, oprcode, 0)).identity) FROM pg_operator
+  UNION ALL
+  SELECT 'pg_class'::regclass, ftrelid, ${whole}, concat(srvname, ARRAY(SELECT unnest(ftoptions) ORDER BY 1), ARRAY(
+    SELECT (attname, (pg_identify_object('pg_type'::regclass, atttypid, 0)).identity, atttypmod, ARRAY(SELECT unnest(attfdwoptions) ORDER BY 1))
+    FROM pg_attribute WHERE attrelid = ftrelid AND attnum > 0 AND NOT attisdropped ORDER BY attnum))
+  FROM pg_foreign_table JOIN pg_foreign_server s ON s.oid = ftserver
   UNION ALL
   SELECT tableoid, oid, ${whole}, concat(castcontext, castmethod, (pg_identify_object('pg_proc'::regclass, castfunc, 0)).identity)
   FROM pg_cast) o(class, id, binding, value),

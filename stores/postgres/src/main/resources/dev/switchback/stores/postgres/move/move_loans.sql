@@ -158,8 +158,13 @@ BEGIN
   IF ${code}.is_closed_between(0, _epoch) THEN
     WITH ended AS (
       DELETE FROM ${move}.loans l USING unnest(_loans::${move}.loans[]) back
-      WHERE (l.name, l.lent_at) = (back.name, back.lent_at) AND back.lent_at < _epoch RETURNING back.*)
-    SELECT array_agg(ROW(name, high, high, place, called)::${code}.shift) INTO _shifts FROM ended;
+      WHERE (l.name, l.lent_at) = (back.name, back.lent_at) AND back.lent_at < _epoch RETURNING back.*),
+    -- The new store has declined this epoch. The row stays, so that a late call lends nothing again.
+    unused AS (
+      UPDATE ${move}.loans l SET returned_at = _epoch FROM unnest(_loans::${move}.loans[]) back
+      WHERE (l.name, l.lent_at, l.high) = (back.name, back.lent_at, back.high) AND back.lent_at = _epoch AND l.returned_at IS NULL
+      RETURNING back.*)
+    SELECT array_agg(ROW(name, high, high, place, called)::${code}.shift) INTO _shifts FROM (TABLE ended UNION ALL TABLE unused) back;
     -- The row makes this happen once. A table that stays may have drawn since, so its sequence only rises.
     WITH taken AS (
       INSERT INTO ${move}.loans AS l SELECT * FROM unnest(_loans::${move}.loans[]) WHERE lent_at = _epoch

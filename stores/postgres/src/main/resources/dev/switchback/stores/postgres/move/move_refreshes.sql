@@ -32,6 +32,9 @@ FROM (${views}) v WHERE name = ?
 -- name: has_all_records
 SELECT EXISTS (SELECT FROM ${code}.valid_fences JOIN ${move}.links USING (link) WHERE ? OR NOT reconciling)
 
+-- name: is_unfit_mirror
+SELECT (EXISTS (TABLE ${move}.misfits) OR EXISTS (TABLE ${move}.differences)) AND NOT EXISTS (SELECT FROM ${code}.valid_fences WHERE authority)
+
 -- name: may_refresh_concurrently
 SELECT EXISTS (SELECT FROM (${views}) v JOIN pg_index ON indrelid = id
                WHERE name = ? AND relispopulated AND indisunique AND indisvalid AND indpred IS NULL AND indexprs IS NULL)

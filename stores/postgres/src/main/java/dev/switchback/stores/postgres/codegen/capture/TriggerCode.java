@@ -15,7 +15,6 @@ import dev.switchback.stores.postgres.sql.Sql;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Fills in triggers.sql: the functions, and the triggers that call them. */
@@ -199,15 +198,7 @@ public final class TriggerCode {
     private String aroundTruncate(MappedTable table) {
         String call = "truncating" + argumentsOn(table);
         return trigger(table, "switchback_truncate", "BEFORE TRUNCATE", Triggers.STATEMENT, "true", call)
-                + (Objects.requireNonNull(blueprint.move()).isOld()
-                        ? ""
-                        : trigger(
-                                table,
-                                "switchback_emptied",
-                                "AFTER TRUNCATE",
-                                Triggers.STATEMENT,
-                                "true",
-                                "emptied()"));
+                + trigger(table, "switchback_emptied", "AFTER TRUNCATE", Triggers.STATEMENT, "true", "emptied()");
     }
 
     private String functionOf(MappedTable table, TriggerEvent event) {

@@ -68,6 +68,9 @@ public record Facts(Blueprint blueprint) {
         SqlTemplate template = withKinds(names.template())
                 .with("oldCodeName", Sql.literal(names.oldCode()))
                 .with("hidesRows", Table.HIDES_ROWS);
+        if (session.hasRelation(template.fill("${oldCode}.emptied_files"))) {
+            session.execute(template.fill("INSERT INTO ${code}.emptied_files TABLE ${oldCode}.emptied_files"));
+        }
         String earlier = "NULL";
         if (session.hasRelation(template.fill("${oldCode}.agreed"))) {
             session.execute(template.render("codegen/drift/facts#inherit"));

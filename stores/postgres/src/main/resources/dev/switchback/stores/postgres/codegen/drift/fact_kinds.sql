@@ -216,7 +216,8 @@ LATERAL (SELECT CASE WHEN d.objsubid > 0 THEN 'COLUMN' WHEN named.type = 'table 
 
 -- name: storage
 -- A rewrite, a TRUNCATE, and a partition that comes or goes all change rows with no write.
-SELECT holder, root, 'storage', NULL, concat_ws(' ', oid, relfilenode), 'record' FROM t
+SELECT holder, root, 'storage', NULL, concat_ws(' ', oid, coalesce((SELECT stands_for FROM ${code}.emptied_files WHERE (id, file) = (oid, relfilenode)), relfilenode)),
+       'record' FROM t
 UNION ALL
 -- So does a crash, to an unlogged table, and it leaves the same file. A logged one has the same rows in every run.
 SELECT holder, root, 'run', NULL, concat((SELECT token FROM ${state}.boot)), 'record' FROM t WHERE relpersistence = 'u'

@@ -22,6 +22,16 @@ CREATE VIEW ${code}.circumstances(holder, kind, name, mark) AS
   UNION ALL
   SELECT 'the database', 'collation version', '', pg_database_collation_actual_version(oid) FROM pg_database WHERE datname = current_database();
 
+-- A group's TRUNCATE travels as writes. So the file that it gives a table stands for the earlier one, and a verdict holds.
+CREATE TABLE ${code}.emptied_files (id oid PRIMARY KEY, file oid NOT NULL, stands_for oid NOT NULL);
+
+-- The server prints a varchar's IN (...) with a cast of the list, and once it has read that text, with a cast of each value.
+CREATE FUNCTION ${code}.without_casts_of_lists(_definition text) RETURNS text LANGUAGE sql IMMUTABLE AS $switchback$
+  SELECT regexp_replace(
+    regexp_replace(_definition, $re$[(]?((?:'[^']*')+::character varying)[)]?::text(?=, |[]])$re$, $re$\1$re$, 'g'),
+    $re$[(]?(ARRAY[[](?:(?:'[^']*')+::character varying(?:, )?)+[]])[)]?::text[[][]]$re$, $re$\1$re$, 'g')
+$switchback$;
+
 CREATE FUNCTION ${code}.printed_now(_id oid) RETURNS text LANGUAGE sql STABLE AS $switchback$
   SELECT CASE relkind WHEN 'i' THEN pg_get_indexdef(oid) ELSE pg_get_viewdef(oid) END FROM pg_class WHERE oid = _id
 $switchback$;
@@ -179,7 +189,8 @@ CREATE VIEW ${code}.redefined AS
            CASE WHEN a.definition IS NULL THEN holder NOT IN (SELECT holder FROM ${code}.agreed) ELSE holder NOT IN (SELECT holder FROM present) END AS with_holder
     FROM ${code}.agreed a FULL JOIN present p USING (holder, kind, name)
     -- Two columns of one type can swap their names.
-    WHERE a.definition IS DISTINCT FROM p.definition OR a.place <> p.place)
+    WHERE a.place <> p.place OR CASE WHEN a.definition IS DISTINCT FROM p.definition
+      THEN ${code}.without_casts_of_lists(a.definition) IS DISTINCT FROM ${code}.without_casts_of_lists(p.definition) END)
   -- What comes into use or goes out of it does so through another definition that has changed, unless all of the database moves.
   SELECT *, (kind IN ('column', 'blind spots') OR (NOT with_holder OR ${movesWhole} AND root IS NULL) AND (${matters})) IS TRUE AS unsettled FROM changed;
 

@@ -110,13 +110,16 @@ BEGIN
   END IF;
   PERFORM ${code}.require_seen(TG_RELID::regclass::text, true), set_config(${statement}, gen_random_uuid()::text, true);
   EXECUTE ${code}.capturing(TG_ARGV[0], TG_RELID, 'DELETE', 'TABLE');
+  INSERT INTO ${code}.emptied_files AS e SELECT oid, relfilenode, relfilenode FROM pg_class WHERE oid = TG_RELID
+  ON CONFLICT (id) DO UPDATE SET file = excluded.file, stands_for = excluded.file WHERE e.file <> excluded.file;
   RETURN NULL;
 END $switchback$;
 
--- In the new store, where it ends the statement's step.
+-- In the new store it also ends the statement's step.
 CREATE FUNCTION ${code}.emptied() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER ${pinned} AS $switchback$
 BEGIN
-  IF current_setting(${writtenLink}, true) <> '' THEN
+  UPDATE ${code}.emptied_files SET file = relfilenode FROM pg_class WHERE id = oid AND id = TG_RELID;
+  IF NOT ${isOld} AND current_setting(${writtenLink}, true) <> '' THEN
     PERFORM ${code}.note_step('{}', false, pg_trigger_depth() = 1, current_setting(${statement}));
   END IF;
   RETURN NULL;
