@@ -25,8 +25,7 @@ Each swap scans the tables that have such columns: those of up to 1 MB under its
 Making the younger keys again too would keep the order, but lock and scan further tables.
 
 ## What is left
-An identity's sequence is still made anew. PostgreSQL has no statement that gives it to another column, and it always shares its table's schema, so it cannot stay behind under its name.
-If each table kept its own, a `nextval` that had waited for the swap would draw from the wrong one, and an id would repeat. The error is the lesser harm.
+An identity's sequence has [an entry of its own](identity-sequence-made-anew.md).
 The order of keys is kept only where our role owns the table that they refer to.
 
 ## What a tester then found

@@ -12,7 +12,7 @@ An `ALTER TABLE` that rewrites the table had begun on that shard 50 ms earlier, 
 to which PostgreSQL shows the table as empty. The record has no isolation level, and it was not reproduced.
 
 ## Fix
-None.
+If that was the cause, [this one](rewritten-table-looked-empty.md).
 
 ## Test
 None.

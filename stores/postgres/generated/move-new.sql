@@ -11141,6 +11141,9 @@ BEGIN
      AND NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".former_pass WHERE pass = _pass AND now() < begun_before) AND "switchbackfn_leave_requests".has_written() THEN
     RAISE insufficient_privilege USING MESSAGE = 'switchback: only a router''s SQL port may seal a transaction';
   END IF;
+  IF current_setting('transaction_isolation') NOT LIKE 'read%committed' THEN
+    PERFORM "switchbackfn_leave_requests".require_no_rewrite(tables) FROM "switchback_leave_requests".state;
+  END IF;
   PERFORM "switchbackfn_leave_requests".require_two_copies();
   SELECT * INTO link, run, xid, stamps, prepare_as, parcel FROM "switchbackfn_leave_requests".seal(_gaps, NULL);
 END $$;

@@ -1,12 +1,10 @@
 package dev.switchback.lab.faults;
 
 import dev.switchback.lab.data.DirectShards;
-import dev.switchback.lab.data.OpenSnapshots;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -34,29 +32,16 @@ final class TableRewrites {
 
     private static Blows.Blow begin(Connection connection, Random random) throws SQLException {
         List<String> tables = tables(connection);
-        Runnable letSnapshotsOpen = tables.isEmpty() || random.nextInt(4) == 0
-                ? null
-                : tables.contains("wallets")
-                        ? OpenSnapshots.bar(Duration.ofSeconds(3)).orElse(null)
-                        : () -> {};
-        if (letSnapshotsOpen == null) {
+        if (tables.isEmpty() || random.nextInt(4) == 0) {
             DirectShards.execute(connection, "VACUUM FULL");
             return new Blows.Blow("VACUUM FULL", () -> end(connection));
         }
         String table = tables.get(random.nextInt(tables.size()));
-        try {
-            DirectShards.execute(connection, """
+        DirectShards.execute(connection, """
                 BEGIN;
                 ALTER TABLE %1$s ADD token uuid DEFAULT gen_random_uuid();
                 ALTER TABLE %1$s DROP token""".formatted(table));
-        } catch (SQLException refused) {
-            letSnapshotsOpen.run();
-            throw refused;
-        }
-        return new Blows.Blow("ALTER TABLE " + table, () -> {
-            end(connection);
-            letSnapshotsOpen.run();
-        });
+        return new Blows.Blow("ALTER TABLE " + table, () -> end(connection));
     }
 
     private static List<String> tables(Connection connection) throws SQLException {

@@ -5,7 +5,6 @@ import dev.switchback.fleet.FleetInfo;
 import dev.switchback.lab.check.Violation;
 import dev.switchback.lab.check.WalletChecker;
 import dev.switchback.lab.data.DirectShards;
-import dev.switchback.lab.data.OpenSnapshots;
 import dev.switchback.lab.data.Resources;
 import dev.switchback.lab.history.Exchange;
 import dev.switchback.lab.history.Snapshot.Layouts;
@@ -27,7 +26,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** Plain JDBC on the routers' SQL port. Each write pays one ticket into two wallets, and each read looks at two. */
@@ -137,8 +135,7 @@ public final class WalletLoad extends Traffic {
         List<Long> wallets = List.of(first, random.nextLong(first + 1, Math.min(first + 4, WALLETS + 1)));
         Form form = List.of(Form.values()).get(random.nextInt(Form.values().length));
         threads.execute(() -> {
-            Supplier<WalletCall> transaction = () -> call(ticket, wallets, form, due);
-            WalletCall call = keepsItsSnapshot(form) ? OpenSnapshots.during(transaction) : transaction.get();
+            WalletCall call = call(ticket, wallets, form, due);
             calls.add(call);
             ended(call.isAcknowledgedWrite());
         });

@@ -236,6 +236,7 @@ final class Carried {
 
     /** Tells the name of one that was refused, among them or among those that were sent before. */
     private void makeSettings(Upstream server, Map<String, Answer> made, Consumer<Optional<String>> then) {
+        server.hasOwnSettings |= !settings.isEmpty();
         settings.forEach((name, value) -> made.put(name, server.run(MAKE_SETTING, name, value)));
         server.whenQuiet(() -> then.accept(made.entrySet().stream()
                 .filter(each -> !each.getValue().succeeded())

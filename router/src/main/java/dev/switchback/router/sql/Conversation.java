@@ -374,12 +374,14 @@ final class Conversation implements Transactions.Host {
         Upstream server = transaction.server;
         transaction.hasRun |= kind.mayTouchRows();
         transaction.hasUncheckedReads |= kind.mayTouchRows();
+        transaction.mayHaveMissedRows |= kind.mayTouchRows();
         transaction.hasSnapshot |=
                 kind.takesSnapshot() || kind == Kind.COPY || (kind == Kind.OTHER && statement.callsFunction());
         transaction.showsRows |= kind == Kind.READ;
         transaction.mayHaveWritten |= kind != Kind.READ && kind.mayTouchRows();
         transaction.clearsFirst |= statement.callsFunction();
         transaction.changesSession |= carried.isChangedBy(statement);
+        server.hasOwnSettings |= transaction.changesSession;
         server.readsCommitted &= !transaction.changesSession;
         if (kind.mayTouchRows()) {
             transaction.clearance.noteSent(kind == Kind.READ || transaction.stage == Stage.BARE);

@@ -63,10 +63,10 @@ public interface Entry {
     /**
      * A statement to send just before the commit, also of a transaction that only read, or null if none is needed. Its error is the client's.
      *
-     * @param inBlock the client began the transaction itself, and so may have chosen its isolation level
+     * @param mayKeepSnapshot the client may have chosen its isolation level, for a block or for the session
      */
     @Nullable
-    String beforeCommitSql(boolean inBlock);
+    String beforeCommitSql(boolean mayKeepSnapshot);
 
     /**
      * Has the store's other readers wait for a commit that its synchronous standbys may lack.

@@ -59,6 +59,13 @@ final class Transaction {
     /** See {@link OtherCopies}. */
     boolean hasUncheckedReads;
 
+    /** See {@link RewrittenTables}. */
+    boolean mayHaveMissedRows;
+
+    // Both are false until the server has been asked.
+    boolean readsCommitted;
+    boolean keepsSnapshot;
+
     /** If not, a statement of the port's might take it too early for a SET TRANSACTION or a LOCK. */
     boolean hasSnapshot;
     /** This request has a statement that takes a snapshot and may well give rows. */

@@ -42,6 +42,7 @@ final class TransactionEnd {
     private final boolean completesQuery;
     private @Nullable Answer wrote;
     private @Nullable Answer writer;
+    private @Nullable Answer defaultLevel;
     private boolean mayHaveHadEffect;
 
     /**
@@ -65,7 +66,9 @@ final class TransactionEnd {
 
     /** The client's own ROLLBACK, which may follow a read in its request. */
     void rollBackAsAsked() {
-        OtherCopies.check(transaction, replies, this::rollBack, host::skipped, this::refuseUncleared);
+        RewrittenTables rewritten =
+                new RewrittenTables(transaction, replies, this::rollBack, host::skipped, this::refuseUncleared);
+        OtherCopies.check(transaction, replies, rewritten::check, host::skipped, this::refuseUncleared);
     }
 
     private void commitByMode() {
@@ -180,10 +183,15 @@ final class TransactionEnd {
             wrote = Alibi.beforeCommit(transaction);
             steps.add(wrote);
         }
-        String before = transaction.entry.beforeCommitSql(inBlock);
+        boolean mayHaveOwnLevel = server.hasOwnSettings && !server.readsCommitted;
+        String before = transaction.entry.beforeCommitSql(inBlock || mayHaveOwnLevel);
         if (before != null) {
             writer = server.run(before);
             steps.add(writer);
+        }
+        if (!inBlock && mayHaveOwnLevel && !transaction.changesSession) {
+            defaultLevel = server.run("SHOW default_transaction_isolation");
+            steps.add(defaultLevel);
         }
         end(COMMIT, steps);
     }
@@ -208,6 +216,7 @@ final class TransactionEnd {
                         .ifPresentOrElse(verb.equals(COMMIT) ? this::refuse : host::close, host::skipped);
                 return;
             }
+            server.readsCommitted |= defaultLevel != null && defaultLevel.text().endsWith("committed");
             Diagnostic failure = ended.failure();
             if (failure != null) {
                 transaction.clearance.noteResult();

@@ -353,10 +353,11 @@ final class Transactions {
             Runnable clear = () -> awaitClearance(transaction, then);
             if (transaction.hasSnapshot) {
                 Consumer<Diagnostic> refused = refusal -> withdraw(transaction, refusal, then);
+                Runnable guard = () -> Opening.guardAdvisoryLocks(transaction, clear, refused);
                 OtherCopies.check(
                         transaction,
                         replies,
-                        () -> Opening.guardAdvisoryLocks(transaction, clear, refused),
+                        new RewrittenTables(transaction, replies, guard, clear, refused)::check,
                         clear,
                         refused);
             } else {

@@ -81,6 +81,9 @@ final class Upstream extends ChannelInboundHandlerAdapter implements MessageRead
     /** That was its default level when it was last asked, and no statement has been seen to change the session since. */
     boolean readsCommitted;
 
+    /** Its settings may no longer be those that the store saw when it was entered. */
+    boolean hasOwnSettings;
+
     Upstream(Loop loop, SessionMemory memory, Listener listener, Endpoint endpoint, ServerLogin.Established login) {
         this.loop = loop;
         this.intake = memory.new Intake(COPIES, this::receiveAll);

@@ -27,6 +27,7 @@ final class StandInRouter implements Databases, Database, Room, Roster {
     volatile boolean leftBehind;
     volatile int parcelBytes;
     volatile String copiesReadSql;
+    volatile String beforeCommitSql = "SELECT true";
     volatile String outwaitOrphansSql = "SELECT";
 
     private final List<Runnable> watchers = new CopyOnWriteArrayList<>();
@@ -190,8 +191,8 @@ final class StandInRouter implements Databases, Database, Room, Roster {
         }
 
         @Override
-        public String beforeCommitSql(boolean inBlock) {
-            return inBlock ? "SELECT true" : null;
+        public String beforeCommitSql(boolean mayKeepSnapshot) {
+            return mayKeepSnapshot ? beforeCommitSql : null;
         }
 
         @Override

@@ -23,6 +23,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,6 +58,25 @@ class NameSwapTest {
     @AfterEach
     void close() throws SQLException {
         rig.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {WIDEN, "ALTER TABLE orders PARTITION BY RANGE (id) EVERY 10"})
+    void anIdentityKeepsItsSequence(String alter) throws SQLException {
+        rig.database.alter("CREATE TABLE quotes (id bigint DEFAULT nextval('orders_id_seq'))");
+        rig.expand(rig.draft(alter)).copy().verify();
+        try (Connection session = rig.database.connectOwner()) {
+            for (UnaryOperator<Rig> step :
+                    List.<UnaryOperator<Rig>>of(Rig::cutOver, Rig::rollBack, Rig::cutOver, Rig::discard)) {
+                Database.execute(session, "INSERT INTO orders (total) VALUES (1)");
+                var _ = step.apply(rig);
+                Database.execute(session, """
+                        DO $$ BEGIN
+                          ASSERT (SELECT max(id) FROM orders) = ALL (ARRAY[lastval(), currval(pg_get_serial_sequence('orders', 'id'))]);
+                        END $$; INSERT INTO quotes DEFAULT VALUES""");
+            }
+        }
+        assertThat(rig.database.texts("TABLE quotes")).containsExactly("4", "6", "8", "10");
     }
 
     @Test

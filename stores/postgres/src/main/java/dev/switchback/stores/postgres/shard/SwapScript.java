@@ -116,12 +116,7 @@ final class SwapScript {
     private String putOn() {
         List<String> script =
                 new ArrayList<>(List.of(ofEachPair(Replacement.SCOPE.render("shard/swap#mirrors_rights"))));
-        List<String> identities = swap.sequences().stream()
-                .filter(TableSwap.Sequence::identity)
-                .map(TableSwap.Sequence::name)
-                .toList();
         swap.sequences().forEach(each -> script.add(each.take()));
-        identities.forEach(sequence -> script.add(grantsAndComments(sequence)));
         for (TableSwap.View view : swap.views()) {
             script.add(originals.getOrDefault(view.label(), view.sql())
                     + view.giveToOwner()
@@ -144,8 +139,7 @@ final class SwapScript {
             script.add(names.template().with("statements", usersCode).render("shard/swap_dependents#in_users_zone"));
         }
         // Last, because the statements above may need them.
-        Stream.concat(swap.namedRelations().stream(), identities.stream())
-                .forEach(relation -> script.add(Replacement.ownersRights(session, relation, relation)));
+        swap.namedRelations().forEach(relation -> script.add(Replacement.ownersRights(session, relation, relation)));
         return Sql.script(script);
     }
 

@@ -64,7 +64,7 @@ record TableSwap(
             @Nullable String take) {}
 
     /** {@code release} comes before the tables trade places, and {@code take} after. */
-    record Sequence(String name, boolean identity, String release, String take) {}
+    record Sequence(String name, String release, String take) {}
 
     /** It must be in a transaction. */
     static TableSwap read(Session session, Names names, List<Replacement> replacements, Expansion expansion) {
@@ -77,13 +77,15 @@ record TableSwap(
                 session.records(Replacement.SCOPE.render("shard/replace#views"), View.class, tables),
                 SwappedKey.read(session, names, replacements, expansion),
                 replacements.stream()
-                        .flatMap(each -> session
-                                .records(
-                                        Replacement.SCOPE.render("shard/swap#sequences"),
-                                        Sequence.class,
-                                        each.table(),
-                                        each.staged())
-                                .stream())
+                        .flatMap(each -> Stream.concat(
+                                session
+                                        .records(
+                                                Replacement.SCOPE.render("shard/swap#sequences"),
+                                                Sequence.class,
+                                                each.table(),
+                                                each.staged())
+                                        .stream(),
+                                SwappedIdentity.of(session, names, each)))
                         .toList());
         qualifying.restoreSearchPath();
         return tableSwap;
@@ -174,10 +176,7 @@ record TableSwap(
     }
 
     SwappedRights rights() {
-        return new SwappedRights(Stream.concat(
-                        namedRelations().stream(),
-                        sequences.stream().filter(Sequence::identity).map(Sequence::name))
-                .toList());
+        return new SwappedRights(namedRelations());
     }
 
     /** LOCK would take their tables too. */

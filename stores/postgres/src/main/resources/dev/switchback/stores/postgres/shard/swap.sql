@@ -3,33 +3,12 @@
 
 -- name: sequences
 -- The sequences that the named table owns. One that a column owns would leave the schema with its table, so it is let
--- go before and taken over after. An identity's cannot be let go, and is made again where it stood. Both tables draw
--- from it. Refused inserts may have taken it past the end of a narrower type.
-${pair},
-owned AS (
-  SELECT s.*, s.seqrelid::regclass AS sequence, c.*, d.deptype, 'switchback.position_' || s.seqrelid AS position,
-         CASE s.seqtypid WHEN 'smallint'::regtype THEN 32767 WHEN 'integer'::regtype THEN 2147483647
-                         ELSE 9223372036854775807 END AS most
-  FROM pair, namesake c, pg_depend d JOIN pg_sequence s ON s.seqrelid = d.objid
-  WHERE (d.classid, d.refclassid, d.refobjid, d.refobjsubid) = ('pg_class'::regclass, 'pg_class'::regclass, old_id, c.attnum))
-SELECT sequence AS name, false AS identity, format('ALTER SEQUENCE %s OWNED BY NONE;', sequence) AS release,
-       format('ALTER SEQUENCE %s OWNED BY %s.%I;', sequence, old_id, name) AS take
-FROM pair, owned WHERE deptype = 'a'
-UNION ALL
-SELECT sequence, true,
-       format('ALTER SEQUENCE %s CACHE %s; SELECT set_config(%L, last_value || '' '' || is_called, true) FROM %1$s;',
-              sequence, seqcache, position)
-       || format('ALTER TABLE %s ALTER %I DROP DEFAULT; ALTER TABLE %s ALTER %2$I DROP IDENTITY;', new_id, name, old_id),
-       format('ALTER TABLE %s ALTER %I ADD GENERATED %s AS IDENTITY (SEQUENCE NAME %s START %s INCREMENT %s CACHE %s %s);',
-              old_id, name, CASE attidentity WHEN 'a' THEN 'ALWAYS' ELSE 'BY DEFAULT' END,
-              sequence, seqstart, seqincrement, seqcache,
-              concat_ws(' ', 'MINVALUE ' || nullif(seqmin, -most - 1), 'MAXVALUE ' || nullif(seqmax, most),
-                        CASE WHEN seqcycle THEN 'CYCLE' END))
-       || format('SELECT setval(seqrelid, greatest(seqmin, least(seqmax, was[1]::bigint)), was[2]::boolean)'
-                 ' FROM pg_sequence, string_to_array(current_setting(%L), '' '') was WHERE seqrelid = %L::regclass;',
-                 position, sequence)
-       || format('ALTER TABLE %s ALTER %I SET DEFAULT nextval(%L);', new_id, name, sequence)
-FROM pair, owned WHERE deptype = 'i'
+-- go before and taken over after. swap_identity.sql has those of identities.
+${pair}
+SELECT s.seqrelid::regclass AS name, format('ALTER SEQUENCE %s OWNED BY NONE;', s.seqrelid::regclass) AS release,
+       format('ALTER SEQUENCE %s OWNED BY %s.%I;', s.seqrelid::regclass, old_id, c.name) AS take
+FROM pair, namesake c, pg_depend d JOIN pg_sequence s ON s.seqrelid = d.objid
+WHERE (d.classid, d.refclassid, d.refobjid, d.refobjsubid, d.deptype) = ('pg_class'::regclass, 'pg_class'::regclass, old_id, c.attnum, 'a')
 
 -- name: narrow_sequences
 -- Those that the named table draws from, and that end sooner than the new one's column. Contract widens them.

@@ -7,9 +7,7 @@ going AS (SELECT id FROM reach UNION
           SELECT coalesce(relid, to_regclass(name)) FROM unnest(?::text[]) name LEFT JOIN pg_partition_tree(to_regclass(name)) ON true),
 needed(class, id) AS (
   SELECT 'pg_class'::regclass, id FROM reach
-  UNION SELECT 'pg_type'::regclass, unnest(ARRAY[t.oid, t.typarray]) FROM reach JOIN pg_type t ON t.typrelid = reach.id
-  UNION SELECT d.classid, d.objid FROM reach JOIN pg_depend d ON (d.refclassid, d.refobjid, d.deptype) = ('pg_class'::regclass, reach.id, 'i')
-        JOIN pg_sequence s ON d.classid = 'pg_class'::regclass AND s.seqrelid = d.objid)
+  UNION SELECT 'pg_type'::regclass, unnest(ARRAY[t.oid, t.typarray]) FROM reach JOIN pg_type t ON t.typrelid = reach.id)
 SELECT CASE WHEN r.rulename = '_RETURN' THEN pg_describe_object('pg_class'::regclass, r.ev_class, 0) ELSE pg_describe_object(d.classid, d.objid, d.objsubid) END AS label,
        false AS replicates, remade.release, remade.take
 FROM needed JOIN pg_depend d ON (d.refclassid, d.refobjid) = (needed.class, needed.id)

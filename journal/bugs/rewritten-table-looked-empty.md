@@ -1,0 +1,24 @@
+# Through the port, a rewritten table looked empty
+Status: fixed. Check: `history-rewritten-table-looks-empty`
+
+## Who found it
+An independent tester (a model). Torture had shown it too, and [was eased](torture-blamed-us-for-a-rewrite.md).
+
+## How it showed
+A REPEATABLE READ block that waited behind a rewriting `ALTER TABLE` found no row, and got no error if it ended with `ROLLBACK`.
+
+## Cause
+Only `before_commit` looked, after the rows had gone out. It was also skipped for a sealed commit, and for a lone statement once the session had changed its level.
+
+## Fix
+At the end of each request of such a block, the port asks whether a table that it has locked has another file than its snapshot knows, and gives `40001` in place of the rows.
+Asking about every table would have failed a report for an unrelated `TRUNCATE`. The seal and those lone statements now check too. Torture rewrites beside open snapshots again.
+
+Locking all tables before the snapshot was not built: it would hold up DDL on tables that the block never uses.
+
+## Cost
+One `SHOW` for each block, in its first packet. Above READ COMMITTED, one more round trip, and a read of `pg_locks` for each request. They were not timed.
+`VACUUM FULL` cannot be told from a rewrite, and so gives `40001` too. Rows that have had to be sent early are followed by the error.
+
+## Test
+`RewrittenTablesTest`. The seal's check has none.

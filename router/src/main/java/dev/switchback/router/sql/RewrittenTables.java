@@ -1,0 +1,61 @@
+package dev.switchback.router.sql;
+
+import dev.switchback.pgwire.Diagnostic;
+import dev.switchback.pgwire.SqlState;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/** A table that is rewritten looks empty to an older snapshot. This keeps a block from being shown an adopted one so. */
+record RewrittenTables(
+        Transaction transaction, Replies replies, Runnable then, Runnable skipped, Consumer<Diagnostic> refused) {
+    private static final String USED_ONE = SqlFile.named("used_rewritten_table.sql");
+    private static final Diagnostic REWRITTEN = PortErrors.of(
+            SqlState.SERIALIZATION_FAILURE,
+            "a table was rewritten after this transaction took its snapshot, and may look empty to it; try it again");
+
+    /** At the same moments as {@link OtherCopies#check}, but for a commit, where the store checks it. */
+    void check() {
+        Upstream server = transaction.server;
+        if (!transaction.hasSnapshot || !transaction.mayHaveMissedRows || transaction.readsCommitted) {
+            then.run();
+        } else if (!transaction.keepsSnapshot) {
+            // Asked by itself, so that most blocks need not plan the other question.
+            Answer level = server.run("SHOW transaction_isolation");
+            once(List.of(level), () -> {
+                transaction.readsCommitted = level.text().endsWith("committed");
+                transaction.keepsSnapshot = !transaction.readsCommitted;
+                check();
+            });
+        } else {
+            transaction.mayHaveMissedRows = false;
+            // A long report must not keep the catalogs locked.
+            Answer saved = server.run("SAVEPOINT switchback");
+            Answer used = server.run(USED_ONE);
+            once(List.of(saved, used, server.run("ROLLBACK TO switchback"), server.run("RELEASE switchback")), () -> {
+                if (used.isFalse()) {
+                    then.run();
+                } else {
+                    refused.accept(REWRITTEN);
+                }
+            });
+        }
+    }
+
+    private void once(List<Answer> answers, Runnable answered) {
+        transaction.server.whenQuiet(() -> {
+            if (replies.hasFailed()) {
+                skipped.run();
+            } else if (answers.getLast().succeeded()) {
+                answered.run();
+            } else {
+                answers.stream()
+                        .map(Answer::failure)
+                        .filter(Objects::nonNull)
+                        .filter(failure -> !failure.is(SqlState.IN_FAILED_SQL_TRANSACTION))
+                        .findFirst()
+                        .ifPresentOrElse(refused, then);
+            }
+        });
+    }
+}

@@ -1,0 +1,54 @@
+package dev.switchback.router.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RewrittenTablesTest extends PortFixture {
+    private static final String REWRITE = "ALTER TABLE adopted ALTER n TYPE integer USING n + 0";
+
+    @BeforeEach
+    void addATable() {
+        store.execute("""
+                CREATE TABLE adopted AS SELECT 1 AS n;
+                CREATE TRIGGER switchback_update BEFORE UPDATE ON adopted FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()""");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ALONE", "OLD", "NEW"})
+    void anOlderSnapshotGetsAnErrorForThatTableAlone(String mode) {
+        store.turn(mode);
+        try (RawClient client = client()) {
+            client.ask("SET default_transaction_isolation = serializable");
+            for (String modes : new String[] {"", "ISOLATION LEVEL REPEATABLE READ, READ ONLY"}) {
+                for (String end : new String[] {"", "; ROLLBACK"}) {
+                    client.ask("BEGIN " + modes + "; SELECT 1");
+                    store.execute(REWRITE);
+
+                    assertThat(client.ask("SELECT 'has ' || count(*) FROM notes"))
+                            .contains("has 0");
+                    assertThat(client.ask("SELECT 'has ' || count(*) FROM adopted" + end))
+                            .contains("40001")
+                            .doesNotContain("has 0");
+                    client.ask("ROLLBACK");
+                }
+            }
+            assertThat(client.ask("BEGIN;" + REWRITE + "; SELECT 'has ' || count(*) FROM adopted"))
+                    .contains("has 1");
+        }
+    }
+
+    @Test
+    void aLoneStatementIsCheckedOnceTheSessionKeepsItsSnapshots() {
+        router.beforeCommitSql = "SELECT 1 / (current_setting('transaction_isolation') = 'read committed')::integer";
+        try (RawClient client = client()) {
+            assertThat(client.ask("TABLE adopted")).doesNotContain("22012");
+            client.ask("SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL REPEATABLE READ");
+
+            assertThat(client.ask("TABLE adopted")).contains("22012");
+        }
+    }
+}

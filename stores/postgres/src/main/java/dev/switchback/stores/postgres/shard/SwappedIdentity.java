@@ -1,0 +1,72 @@
+package dev.switchback.stores.postgres.shard;
+
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.Replacement;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
+import java.util.stream.Stream;
+
+/**
+ * An identity column of a table that gives up its name. Fills in swap_identity.sql.
+ *
+ * @param type of the column that takes it, whose largest value is {@code most}
+ */
+record SwappedIdentity(
+        long id,
+        String sequence,
+        String schema,
+        String unqualified,
+        String table,
+        String owner,
+        String column,
+        String generated,
+        String type,
+        long most) {
+
+    static Stream<TableSwap.Sequence> of(Session session, Names names, Replacement pair) {
+        return session
+                .records(
+                        Replacement.SCOPE.render("shard/swap_identity#identities"),
+                        SwappedIdentity.class,
+                        pair.table(),
+                        pair.staged())
+                .stream()
+                .map(each -> each.swapping(names, pair));
+    }
+
+    private TableSwap.Sequence swapping(Names names, Replacement pair) {
+        String holder = "switchback_" + id;
+        String spare = holder + "_spare";
+        SqlTemplate template = names.template()
+                .with("sequence", sequence)
+                .with("sequenceName", Sql.literal(sequence))
+                .with("schema", schema)
+                .with("table", table)
+                .with("spare", spare)
+                .with("holder", holder)
+                .with("owner", owner)
+                .with("waiting", pair.staged())
+                .with("column", column)
+                .with("generated", generated)
+                .with("type", type)
+                .with("most", most);
+        return new TableSwap.Sequence(
+                sequence,
+                exchanging(template, holder, table).render("shard/swap_identity#release"),
+                exchanging(template, table, holder).render("shard/swap_identity#take"));
+    }
+
+    private SqlTemplate exchanging(SqlTemplate template, String taker, String giver) {
+        String both = give(template, unqualified, taker) + "\n" + give(template, template.get("spare"), giver);
+        return template.with("exchange", template.with("giveBoth", both).render("shard/swap_identity#exchange"));
+    }
+
+    private static String give(SqlTemplate base, String given, String taker) {
+        SqlTemplate template = base.with("given", given).with("taker", taker);
+        String element = template.render("shard/swap_identity#lend_names")
+                .replace("\\", "\\\\")
+                .replace("\"", "\\\"");
+        return template.with("lending", Sql.literal("{\"" + element + "\"}")).render("shard/swap_identity#give");
+    }
+}
