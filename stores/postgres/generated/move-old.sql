@@ -7395,6 +7395,7 @@ CREATE FUNCTION switchbackfn_leave_requests.runs_users_code() RETURNS boolean
     LANGUAGE plpgsql
     AS $$
 DECLARE
+  _most CONSTANT integer := 32;
   _tables oid[] := ARRAY(
     WITH RECURSIVE reached(id) AS (
       SELECT id::oid FROM (VALUES (to_regclass('public.leave_requests'), ARRAY['employee_id', 'id']::text[])) own(id, key)
@@ -7405,9 +7406,13 @@ DECLARE
         -- By way of their triggers, since no index finds a key by its parent.
         SELECT conrelid FROM pg_trigger JOIN pg_constraint k ON k.oid = tgconstraint
         WHERE tgrelid = reached.id AND confrelid = reached.id AND (confdeltype NOT IN ('a', 'r') OR confupdtype NOT IN ('a', 'r'))) further(id))
-    SELECT id FROM reached);
-  _types oid[] := ARRAY(SELECT DISTINCT atttypid FROM pg_attribute WHERE attrelid = ANY (_tables) AND attnum > 0);
+    SELECT id FROM reached LIMIT _most + 1);
+  _types oid[];
 BEGIN
+  IF cardinality(_tables) > _most THEN
+    RETURN true;
+  END IF;
+  _types := ARRAY(SELECT DISTINCT atttypid FROM pg_attribute WHERE attrelid = ANY (_tables) AND attnum > 0);
   RETURN EXISTS (SELECT FROM pg_trigger g WHERE tgrelid = ANY (_tables) AND NOT tgisinternal AND tgenabled <> 'D' AND tgtype & 28 <> 0
                    AND (SELECT CASE WHEN pronamespace = to_regnamespace('"switchbackfn_leave_requests"') THEN false
                                     WHEN lanname <> 'plpgsql' THEN true

@@ -92,6 +92,19 @@ class SharedCommitTest {
     }
 
     @Test
+    void manyPartitionsAreNotSearchedForSuchCodeAtEachWrite() throws SQLException {
+        try (Rig rig = adopted(BILLS + """
+                DO $$BEGIN FOR i IN 100 .. 140 LOOP
+                  EXECUTE format('CREATE TABLE items_%s PARTITION OF items FOR VALUES IN (%1$s)', i);
+                END LOOP; END$$""")) {
+            rig.group(seat(rig, "1", 5), seat(rig, "2", 6)).forEach(Rig::served);
+
+            assertThat(rig.database.texts("SELECT DISTINCT xmin::text FROM guests"))
+                    .hasSize(2);
+        }
+    }
+
+    @Test
     void andForOneOnASplitsNewTable() throws SQLException {
         try (Rig rig = adopted(NOTE).migrate(Fixtures.plan(Json.MAPPER.readTree("""
                 {"keep": ["guests"], "drop_at_contract": ["guests.seat"],

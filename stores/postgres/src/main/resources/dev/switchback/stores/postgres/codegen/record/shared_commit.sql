@@ -20,8 +20,10 @@ END $switchback$;
 
 -- Whether a write can run such code, in the dataset's tables, their partitions, or those that their keys' actions write.
 -- 28 is INSERT, UPDATE or DELETE. Another dataset's triggers count, since they write further tables.
+-- Past _most tables it says yes unseen, since to look at them all would cost each write more than a commit of its own.
 CREATE FUNCTION ${code}.runs_users_code() RETURNS boolean LANGUAGE plpgsql AS $switchback$
 DECLARE
+  _most CONSTANT integer := 32;
   _tables oid[] := ARRAY(
     WITH RECURSIVE reached(id) AS (
       SELECT id::oid FROM (VALUES ${tablesAndKeys}) own(id, key)
@@ -32,9 +34,13 @@ DECLARE
         -- By way of their triggers, since no index finds a key by its parent.
         SELECT conrelid FROM pg_trigger JOIN pg_constraint k ON k.oid = tgconstraint
         WHERE tgrelid = reached.id AND confrelid = reached.id AND (confdeltype NOT IN ('a', 'r') OR confupdtype NOT IN ('a', 'r'))) further(id))
-    SELECT id FROM reached);
-  _types oid[] := ARRAY(SELECT DISTINCT atttypid FROM pg_attribute WHERE attrelid = ANY (_tables) AND attnum > 0);
+    SELECT id FROM reached LIMIT _most + 1);
+  _types oid[];
 BEGIN
+  IF cardinality(_tables) > _most THEN
+    RETURN true;
+  END IF;
+  _types := ARRAY(SELECT DISTINCT atttypid FROM pg_attribute WHERE attrelid = ANY (_tables) AND attnum > 0);
   RETURN EXISTS (SELECT FROM pg_trigger g WHERE tgrelid = ANY (_tables) AND NOT tgisinternal AND tgenabled <> 'D' AND tgtype & 28 <> 0
                    AND (SELECT CASE WHEN pronamespace = to_regnamespace(${codeName}) THEN false
                                     WHEN lanname <> 'plpgsql' THEN true
