@@ -15,7 +15,7 @@ record RoutedHolder(Commit commit, Distance distance) implements Committer {
 
     @Override
     public void commit(Held transaction) {
-        switch (commit.land(transaction.sealed())) {
+        switch (transaction.awaiting(() -> commit.land(transaction.sealed()))) {
             case Verdict.Yes yes -> {
                 long began = System.nanoTime();
                 end(transaction::commit, "the old store has it, and the new one has yet to be given it: ");

@@ -102,8 +102,14 @@ class MergingMoveTest {
 
             assertThat(guest.run("BEGIN; ANALYZE people; LOCK people").call(copiesRead))
                     .isEqualTo("{\"links\": {}}");
-            assertThatThrownBy(() -> guest.run("TABLE people").call(copiesRead))
-                    .hasFieldOrPropertyWithValue("SQLState", "SB421");
+            for (String read : List.of(
+                    "TABLE people",
+                    "SAVEPOINT a; TABLE people; ROLLBACK TO a",
+                    "SELECT * FROM people WHERE ctid = '(0,1)'")) {
+                assertThatThrownBy(() -> guest.run(read).call(copiesRead), read)
+                        .hasFieldOrPropertyWithValue("SQLState", "SB421");
+                assertThat(guest.run("ROLLBACK").run("BEGIN").call(copiesRead)).isEqualTo("{\"links\": {}}");
+            }
         }
     }
 

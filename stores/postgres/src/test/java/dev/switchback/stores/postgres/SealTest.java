@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
@@ -19,11 +20,14 @@ import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 
 /** The commit after cutover, step by step. The agent is stopped, so the test is both holder and resolver. */
@@ -229,6 +233,56 @@ class SealTest {
             session.end(session.land());
 
             assertThat(age).isLessThanOrEqualTo(silence);
+        }
+    }
+
+    @Test
+    void anAgentSpeaksWhileItWaitsForTheOldStore() throws SQLException {
+        next.alter("""
+                CREATE FUNCTION post() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO letters DEFAULT VALUES; RETURN NULL; END';
+                CREATE TRIGGER post AFTER DELETE ON accounts FOR EACH ROW EXECUTE FUNCTION post()""");
+        List<Duration> ages = new ArrayList<>();
+        Authority slow = rig.holding(held -> {
+            held.awaiting(() -> {
+                for (int look = 0;
+                        look < 200 && (look < 2 || ages.getLast().compareTo(ages.get(look - 2)) > 0);
+                        look++) {
+                    LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
+                    ages.add(seals.look().transactions().getFirst().age());
+                }
+                return Verdict.Yes.CONFIRMED;
+            });
+            held.commit();
+        });
+
+        slow.write(onAccount(Operation.Kind.DELETE, "1"), Duration.ofSeconds(30));
+
+        assertThat(ages.getLast()).isLessThanOrEqualTo(ages.get(ages.size() - 2));
+        assertThat(next.texts("SELECT count(*) FROM letters")).containsExactly("1");
+    }
+
+    @Test
+    void serializableUpdatesOfOtherRowsDoNotConflict() throws SQLException {
+        assertOverlappingWritersCommit("UPDATE accounts SET balance = balance + 1 WHERE id = %d");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void serializableInsertsDoNotConflict() throws SQLException {
+        assertOverlappingWritersCommit("INSERT INTO accounts (balance) VALUES (%d)");
+    }
+
+    private void assertOverlappingWritersCommit(String write) throws SQLException {
+        String serializable = "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; SET LOCAL enable_seqscan = off;";
+        try (HeldSession first = begin(serializable + write.formatted(1));
+                HeldSession second = begin(serializable + write.formatted(2))) {
+            assertThatCode(() -> {
+                        first.run(write.formatted(1) + "; RESET enable_seqscan");
+                        second.run(write.formatted(2) + "; RESET enable_seqscan");
+                        first.commit();
+                        second.commit();
+                    })
+                    .doesNotThrowAnyException();
         }
     }
 

@@ -3,6 +3,8 @@ package dev.switchback.stores.postgres.jdbc;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 
@@ -14,6 +16,29 @@ public final class Heartbeat {
     private static final Duration INTERVAL = Duration.ofMillis(250);
 
     private Heartbeat() {}
+
+    /** As {@link #during}, for work whose outcome must be heard even if the session is lost. Its next use then fails. */
+    public static <T> T behind(Session session, Supplier<T> work) {
+        CountDownLatch done = new CountDownLatch(1);
+        CompletableFuture<Void> beating =
+                CompletableFuture.runAsync(() -> beatUntil(done, session), Thread::startVirtualThread);
+        try {
+            return work.get();
+        } finally {
+            done.countDown();
+            beating.handle((_, lost) -> lost == null).join();
+        }
+    }
+
+    private static void beatUntil(CountDownLatch done, Session session) {
+        try {
+            while (!done.await(INTERVAL.toNanos(), TimeUnit.NANOSECONDS)) {
+                session.execute("SELECT");
+            }
+        } catch (InterruptedException stopped) {
+            Thread.currentThread().interrupt();
+        }
+    }
 
     /** Does work that may take long, and that does not use the session, while the session keeps speaking. */
     public static <T> T during(Session session, Supplier<T> work) {

@@ -3,12 +3,14 @@ package dev.switchback.stores.postgres.move;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.data.Seal;
 import dev.switchback.protocol.data.Sealed;
+import dev.switchback.protocol.data.Verdict;
 import dev.switchback.stores.api.Committer;
 import dev.switchback.stores.api.Held;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.codegen.blueprint.CommitCode;
 import dev.switchback.stores.postgres.jdbc.CommitMode;
 import dev.switchback.stores.postgres.jdbc.Errors;
+import dev.switchback.stores.postgres.jdbc.Heartbeat;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Sql;
@@ -99,6 +101,12 @@ public final class Sealing implements CommitMode {
 
     private record Transaction(
             Session session, Sealed sealed, @Nullable String preparedAs, String unseal) implements Held {
+        /** The resolver takes a prepared transaction over once its holder has been silent for a second. */
+        @Override
+        public Verdict awaiting(Supplier<Verdict> landing) {
+            return preparedAs == null ? landing.get() : Heartbeat.behind(session, landing);
+        }
+
         @Override
         public void commit() {
             if (preparedAs == null) {

@@ -11,14 +11,18 @@ BEGIN
   IF ${isOld} OR to_regnamespace(${moveName}) IS NULL THEN
     RETURN NULL;
   END IF;
-  -- To describe or analyze a table locks it too, and a count of scans may be an earlier transaction's. So it takes both.
+  -- Or this transaction's reads would count against the next one.
   PERFORM pg_stat_force_next_flush();
   _relations := ${code}.relations_of(${tables});
-  IF NOT _relations && ARRAY(
-    SELECT relation FROM pg_lock_status() WHERE pid = pg_backend_pid() AND locktype = 'relation' AND mode <> 'SIReadLock')
-    OR current_setting('track_counts')::boolean
-       AND NOT EXISTS (SELECT FROM unnest(_relations) id
-                       WHERE pg_stat_get_xact_numscans(id) + pg_stat_get_xact_tuples_fetched(id) > 0)
+  -- The counts outlast a savepoint, as its locks do not. A read by ctid counts only blocks, as ANALYZE does under its own lock.
+  IF NOT EXISTS (SELECT FROM unnest(_relations) id WHERE pg_stat_get_xact_numscans(id) + pg_stat_get_xact_tuples_fetched(id) > 0)
+     AND NOT EXISTS (
+       SELECT FROM pg_lock_status()
+       WHERE pid = pg_backend_pid() AND locktype = 'relation' AND mode <> 'SIReadLock' AND relation = ANY (_relations)
+         AND NOT EXISTS (SELECT FROM pg_index WHERE indexrelid = relation)
+       GROUP BY relation
+       HAVING NOT current_setting('track_counts')::boolean
+           OR pg_stat_get_xact_blocks_fetched(relation) > 0 AND bool_and(mode IN ('AccessShareLock', 'RowShareLock')))
   THEN
     RETURN NULL;
   END IF;

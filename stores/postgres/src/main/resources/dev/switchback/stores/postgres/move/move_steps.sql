@@ -67,8 +67,10 @@ DECLARE
 BEGIN
   -- It is the first, or RESET ALL has come between.
   IF _so_far.step IS NULL THEN
+    -- Serializable writers that look would fail each other. One whose only row here is its key's has no step to find.
     SELECT coalesce(max(step), 0) + 1, false, NULL, coalesce(sum(octet_length(record)), 0) INTO _so_far
-    FROM ${code}.steps WHERE xid = _own AND step > 0;
+    FROM ${code}.steps WHERE xid = _own AND step > 0
+      AND (SELECT pg_stat_get_xact_tuples_inserted((${codeName} || '.steps')::regclass) <> 1);
     IF NOT (${keepsTables} OR _is_batch) THEN
       INSERT INTO ${code}.steps SELECT _own, -2, k.*, false FROM unnest(_keys[:1]) k ON CONFLICT DO NOTHING;
     END IF;
