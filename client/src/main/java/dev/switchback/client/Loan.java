@@ -9,27 +9,26 @@ import org.jspecify.annotations.Nullable;
 /**
  * A pool's connection.
  *
- * @param guessedFor the value for which its part was picked while one server had them all, so that a split may yet put it in another
+ * @param pickedFor the value for which its part was picked, and which a reshard's rule may put in another
  */
 record Loan(
-        Connection connection, DatabaseName name, @Nullable String guessedFor) {
+        Connection connection, DatabaseName name, @Nullable String pickedFor) {
     static Loan by(Choice choice) throws SQLException {
         ApplicationPool pool = choice.pool();
         DatabaseName name = pool.name();
-        boolean isGuess = choice.routes().slicing().routedShards() == 1 && !(name.part() instanceof DatabaseName.Whole);
-        return new Loan(pool.lend(), name, isGuess ? choice.value() : null);
+        return new Loan(pool.lend(), name, name.part() instanceof DatabaseName.Whole ? null : choice.value());
     }
 
     /** The port does not know the value, and would take the connection to a server that lacks its records. */
     void requireItsRecords(RouteCache cache) throws SQLException {
-        if (guessedFor == null) {
+        if (pickedFor == null) {
             return;
         }
         DatasetRoutes routes = cache.recent();
         if (!name.links(routes)
-                .contains(routes.slicing().sliceOfPlacement(guessedFor).shard())) {
+                .contains(routes.slicing().sliceOfPlacement(pickedFor).shard())) {
             throw new NotAuthorityException(
-                    "a split has put these records in another part than " + name.text() + "; take a new connection",
+                    "a reshard has put these records in another part than " + name.text() + "; take a new connection",
                     null);
         }
     }

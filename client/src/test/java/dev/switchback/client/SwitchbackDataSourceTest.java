@@ -136,6 +136,22 @@ class SwitchbackDataSourceTest {
     }
 
     @Test
+    void soDoesOneWhosePartALaterReshardReadsByAnotherRule() throws SQLException {
+        route(OLD, slicing(2));
+        List<DataSource> parts = pools("notes.0of4", "notes.1of4", "notes.2of4", "notes.3of4");
+        SwitchbackDataSource source =
+                builder().store("main", parts).store("leave", parts).build();
+        try (Connection misplaced = source.getConnection(1)) {
+            assertThat(one(misplaced, NAME)).isEqualTo("notes.1of4");
+
+            route(OLD, slicing(2).towards(slicing(4, Placement.Rule.HASH)));
+            assertState("SB421", () -> one(misplaced, raise("SB421")));
+
+            assertState("SB421", () -> one(misplaced, NAME));
+        }
+    }
+
+    @Test
     void soIsAStoreWithAPoolMissing() {
         route(OLD, 2, 2);
         DataSource source = builder().store("main", pools("notes.1of2")).build().forKey(7);

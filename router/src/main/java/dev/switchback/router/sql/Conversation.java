@@ -377,7 +377,8 @@ final class Conversation implements Transactions.Host {
         transaction.mayHaveMissedRows |= kind.mayTouchRows();
         transaction.hasSnapshot |=
                 kind.takesSnapshot() || kind == Kind.COPY || (kind == Kind.OTHER && statement.callsFunction());
-        transaction.showsRows |= kind == Kind.READ;
+        transaction.mayHaveRunDdl |= kind == Kind.OTHER;
+        transaction.showsRows |= kind == Kind.READ || (kind == Kind.WRITE && transaction.mayHaveRunDdl);
         transaction.mayHaveWritten |= kind != Kind.READ && kind.mayTouchRows();
         transaction.clearsFirst |= statement.callsFunction();
         transaction.changesSession |= carried.isChangedBy(statement);

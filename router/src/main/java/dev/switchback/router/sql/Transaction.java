@@ -72,6 +72,7 @@ final class Transaction {
     boolean showsRows;
 
     boolean mayHaveWritten;
+    boolean mayHaveRunDdl;
     boolean changesSession;
     /** It was prepared and then rolled back, which leaves its settings in the session. */
     boolean leftItsSettings;

@@ -14,6 +14,8 @@ final class TransactionEnd {
     static final String COMMIT = "COMMIT";
     static final String ROLLBACK = "ROLLBACK";
 
+    private static final String SHUTS_READERS_OUT = SqlFile.named("shuts_readers_out.sql");
+
     interface Host {
         /** The tag is null if there was an error. */
         void ended(@Nullable String tag);
@@ -111,9 +113,29 @@ final class TransactionEnd {
             }
             if (transaction.notes.isEmpty()) {
                 transaction.clearance.requireAll();
-                transaction.clearance.await(this::sendCommit, this::seekAlibiBeforeCommit);
+                commitOnceCleared(!alibi.isFalse());
             } else {
                 commitIfLinksAllow();
+            }
+        });
+    }
+
+    /** An agent reads the writes that it settles from their tables. So one that shuts readers out commits first, and waits afterwards. */
+    private void commitOnceCleared(boolean hasId) {
+        Runnable await = () -> transaction.clearance.await(this::sendCommit, this::seekAlibiBeforeCommit);
+        if (!hasId || transaction.clearance.isClear()) {
+            await.run();
+            return;
+        }
+        Answer shutsOut = server.run(SHUTS_READERS_OUT);
+        server.whenQuiet(() -> {
+            Diagnostic failure = shutsOut.failure();
+            if (failure != null) {
+                refuse(failure);
+            } else if (shutsOut.isFalse()) {
+                await.run();
+            } else {
+                sendCommit();
             }
         });
     }

@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whatever a client sends, and whenever the store changes, the port answers as a plain server does. */
 class LikeAServerTest extends PortFixture {
@@ -193,6 +194,40 @@ class LikeAServerTest extends PortFixture {
             assertThat(client.ask("CREATE INDEX CONCURRENTLY ON notes (body)")).isEqualTo("C:CREATE INDEX Z:I");
         }
         assertThat(store.ids()).containsExactly("1", "2");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aProcedureThatCommitsDrawsOnce() {
+        store.execute("CREATE SEQUENCE tickets");
+        try (RawClient client = client()) {
+            client.ask("DO $$ BEGIN INSERT INTO notes VALUES (nextval('tickets')); COMMIT; END $$");
+        }
+        assertThat(store.ids()).containsExactly("1");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aProcedureMayCommitBehindAnotherStatement() {
+        try (RawClient client = client()) {
+            assertThat(client.send(run("SELECT 1")
+                                    .andThen(run("CALL in_steps(1)"))
+                                    .andThen(SYNC))
+                            .read())
+                    .doesNotContain("E:2D000");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void nowIsTheTimeOfTheBegin() {
+        try (RawClient client = client()) {
+            client.ask("BEGIN");
+            String afterBegin = store.texts("SELECT extract(epoch FROM now())").getFirst();
+
+            assertThat(client.ask("SELECT extract(epoch FROM now()) <= " + afterBegin))
+                    .doesNotContain("D:f");
+        }
     }
 
     @Test

@@ -91,6 +91,30 @@ class SettlingTest extends PortFixture {
     }
 
     @Test
+    void ddlGivesItsTableUpBeforeItWaitsForWritesThatAreReadFromThere() throws Exception {
+        store.execute("UPDATE fence SET unsettled = true");
+        router.hold("settleReads");
+        try (RawClient client = client().send(query("ALTER TABLE notes ADD CONSTRAINT positive CHECK (id > 0)"))) {
+            CompletableFuture<Object> settling = router.awaitHeld("settleReads");
+            assertThat(store.texts("SELECT conname FROM pg_constraint")).contains("positive");
+            assertSilent(client);
+
+            settling.complete(true);
+            assertThat(client.read()).isEqualTo("C:ALTER TABLE Z:I");
+        }
+    }
+
+    @Test
+    void aWriteThatReturnsRowsAfterDdlFirstAsksWhetherItMustWait() {
+        try (RawClient client = client()) {
+            client.ask("BEGIN; ALTER TABLE notes ADD extra text");
+
+            assertThat(client.ask("INSERT INTO notes VALUES (1) RETURNING id")).endsWith("Z:T");
+            assertThat(router.calls).isEmpty();
+        }
+    }
+
+    @Test
     void aFlushShowsNothingUnsettled() throws Exception {
         router.hold("settleReads");
         try (RawClient client = client().send(run("SELECT 'x'").andThen(FLUSH))) {

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A driver goes on with the numbers of types that it met in another store. */
 class TypeNumbersTest extends PortFixture {
@@ -61,6 +62,19 @@ class TypeNumbersTest extends PortFixture {
             cutOver();
 
             assertThat(select.executeQuery().next()).isTrue();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aPreparedStatementStillNamesItsTable() throws SQLException {
+        try (Connection connection = jdbc(port, "prepareThreshold=1");
+                PreparedStatement select = connection.prepareStatement("SELECT id FROM notes")) {
+            select.execute();
+            select.execute();
+            cutOver();
+
+            assertThat(select.executeQuery().getMetaData().getTableName(1)).isEqualTo("notes");
         }
     }
 

@@ -249,6 +249,28 @@ class GateTest {
     }
 
     @Test
+    void butNotOneThatHasOnlyAlteredTheirTableAndSoKeepsThemFromSettling() throws SQLException {
+        try (MoveRig move = MoveRig.ofGroup(SCHEMA).start().fill();
+                PortSession writer = new PortSession(move.old, "main");
+                PortSession migration = new PortSession(move.old.connectOwner(), "main", Fixtures.DATASET)) {
+            move.stopAgent();
+            writer.begin().run("UPDATE people SET n = 1 WHERE id = 1; COMMIT");
+
+            for (String read :
+                    List.of("TABLE people", "SAVEPOINT a; SELECT FROM people WHERE ctid = '(0,4)'; ROLLBACK TO a")) {
+                migration
+                        .begin()
+                        .run("ALTER TABLE people ADD note text; SELECT pg_get_indexdef('people_pkey'::regclass)");
+                assertThat(migration.call("unsettled('{0}')")).isEqualTo("f");
+                assertThat(migration.run(read).call("unsettled('{0}')"))
+                        .as(read)
+                        .isEqualTo("t");
+                migration.run("ROLLBACK");
+            }
+        }
+    }
+
+    @Test
     void theSessionOfADumpMayEnterAndRead() throws SQLException {
         try (MoveRig move = new MoveRig(SCHEMA, PEOPLE).start();
                 PortSession dump = new PortSession(move.old, "main")) {

@@ -23,24 +23,53 @@ BEGIN
   RETURN _parts || ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = ANY (_parts));
 END $switchback$;
 
+CREATE FUNCTION ${code}.unsettled_relations(_links integer[]) RETURNS oid[] LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _keys ${code}.key[] := ${code}.unsettled_keys(_links);
+BEGIN
+  RETURN ${code}.relations_of(CASE WHEN _keys <> '{}' THEN ${tablesOfKeys}::regclass[] ELSE ${tables} END);
+END $switchback$;
+
+-- Whether this transaction has run DDL, and has neither read nor written a table that has an unsettled write. It must not
+-- wait for such a write, since its locks may keep the agents from reading that.
+CREATE FUNCTION ${code}.has_only_altered(_links integer[]) RETURNS boolean LANGUAGE plpgsql AS $switchback$
+BEGIN
+  IF pg_current_xact_id_if_assigned() IS NULL THEN
+    RETURN false;
+  ELSIF NOT EXISTS (
+    SELECT FROM unnest('{pg_class, pg_attribute, pg_constraint, pg_depend}'::regclass[]) id
+    WHERE pg_stat_get_xact_tuples_inserted(id) + pg_stat_get_xact_tuples_updated(id) + pg_stat_get_xact_tuples_deleted(id) > 0)
+  THEN
+    RETURN false;
+  END IF;
+  RETURN NOT ${code}.has_used_unsettled_rows(_links);
+END $switchback$;
+
+CREATE FUNCTION ${code}.has_used_unsettled_rows(_links integer[]) RETURNS boolean LANGUAGE plpgsql ${pinned} AS $switchback$
+DECLARE
+  _used oid[] := ARRAY(SELECT relation FROM pg_lock_status() WHERE pid = pg_backend_pid() AND locktype = 'relation'
+                         AND mode IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock'));
+BEGIN
+  RETURN EXISTS (SELECT FROM unnest(${code}.unsettled_relations(_links)) id
+                 WHERE id = ANY (_used) OR pg_stat_get_xact_numscans(id) + pg_stat_get_xact_blocks_fetched(id) > 0);
+END $switchback$;
+
 -- Whether this transaction has used a table that has an unsettled write. A savepoint that is rolled back gives up its
 -- locks, and a parallel worker counts its scans by itself, so neither would do alone.
 CREATE OR REPLACE FUNCTION ${sql}.met_unsettled_table(_links integer[]) RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER ${pinned} AS $switchback$
 DECLARE
-  _keys ${code}.key[];
+  _relations oid[];
   _locked oid[];
-  _tables regclass[];
 BEGIN
   IF NOT ${code}.has_unsettled(_links) THEN
     RETURN false;
   END IF;
-  _keys := ${code}.unsettled_keys(_links);
+  _relations := ${code}.unsettled_relations(_links);
   _locked := ARRAY(SELECT relation FROM pg_lock_status() WHERE pid = pg_backend_pid() AND locktype = 'relation'
                                                            AND mode <> 'SIReadLock');
-  _tables := CASE WHEN _keys <> '{}' THEN ${tablesOfKeys}::regclass[] ELSE ${tables} END;
   RETURN NOT current_setting('track_counts')::boolean OR EXISTS (
-    SELECT FROM unnest(${code}.relations_of(_tables)) id WHERE id = ANY (_locked) OR pg_stat_get_xact_numscans(id) > 0);
+    SELECT FROM unnest(_relations) id WHERE id = ANY (_locked) OR pg_stat_get_xact_numscans(id) > 0);
 END $switchback$;
 
 -- A row, a page of a table or an index, or all of one. Those parts that it lacks are null.

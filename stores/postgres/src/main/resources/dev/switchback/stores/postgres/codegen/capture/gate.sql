@@ -117,7 +117,8 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enab
 SET plan_cache_mode = force_generic_plan AS $switchback$
 BEGIN
   -- The flush keeps this transaction's scans from counting against the next one, in met_unsettled_table.
-  RETURN CASE WHEN current_setting('transaction_isolation') = 'serializable' OR ${code}.has_unsettled(links) OR ${code}.may_be_ahead(links)
+  RETURN CASE WHEN current_setting('transaction_isolation') = 'serializable' OR ${code}.may_be_ahead(links)
+                   OR ${code}.has_unsettled(links) AND NOT ${code}.has_only_altered(links)
               THEN pg_stat_force_next_flush() IS NOT NULL ELSE false END;
 END $switchback$;
 
@@ -159,6 +160,7 @@ END $switchback$;
 
 CREATE FUNCTION ${code}.has_unsettled(_links integer[]) RETURNS boolean RETURN false;
 CREATE FUNCTION ${code}.may_be_ahead(_links integer[]) RETURNS boolean RETURN false;
+CREATE FUNCTION ${code}.has_only_altered(_links integer[]) RETURNS boolean RETURN false;
 
 -- name: in_a_move
 -- A session that names the old store reads it while it is closed, but not while its disk may lack writes.
