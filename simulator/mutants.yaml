@@ -255,8 +255,8 @@
 - name: yes-first
   rule: The new store commits only what the old one has taken
   file: agent/move/RoutedHolder.java
-  text: 'switch (commit.land(transaction.sealed())) {'
-  replacement: 'transaction.commit(); switch (commit.land(transaction.sealed())) {'
+  text: 'switch (transaction.awaiting(() -> commit.land(transaction.sealed()))) {'
+  replacement: 'transaction.commit(); switch (transaction.awaiting(() -> commit.land(transaction.sealed()))) {'
 - name: commit-before-ack
   rule: A write is acknowledged only once its commit has succeeded
   file: agent/move/RoutedHolder.java

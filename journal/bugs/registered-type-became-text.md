@@ -1,5 +1,5 @@
 # A type that a session had registered became text after a handoff
-Status: fixed. Checks: `app-registered-types-become-text` `app-asyncpg-binary-enums-fail`
+Status: fixed, but inside the binary values of a statement that is new to the session. Checks: `app-registered-types-become-text` `app-asyncpg-binary-enums-fail`
 
 ## Who found it
 An independent tester (a model).
@@ -16,10 +16,11 @@ In any question for a type by its name that also asks for its array or element, 
 The port has the portal described for that, since a driver may not. Which answers are [kept for a whole program](../one-number-for-a-program.md) is as before.
 `record` and `record[]` count as values that hold numbers.
 
-A question for the number alone is left as it is, since its asker may put that into SQL.
+A question for a single number is left as it is, since its asker may put that into SQL. At first any question that mentioned `typelem` counted.
+A second tester (a model) showed that its answer then found nothing in `pg_enum`, so only asyncpg's form of that counts now.
 
 ## Test
-`TypeNumbersTest.aTypeThatASessionHasOnlyRegisteredKeepsItsNumber` and `theNumbersInsideAnonymousRecordsStayToo`.
+`TypeNumbersTest.aTypeThatASessionHasOnlyRegisteredKeepsItsNumber`, `anApplicationsOwnQuestionGetsTheNumberThatSqlCanUse` and `theNumbersInsideAnonymousRecordsStayToo`.
 
 ## Cost
 None known.

@@ -112,7 +112,7 @@ final class ProgramTypes {
     }
 
     /**
-     * Only a driver asks for a type's array or element too. Anyone else may go on to use the number in SQL. A driver that binds parameters
+     * A driver asks for a type together with its array, or, as asyncpg, its elemtype. Anyone else may go on to use the number in SQL. A driver that binds parameters
      * asks on each connection unless it is Django's, for hstore. It may read in binary form, so its later sessions get the store's own numbers.
      */
     private static @Nullable Question questionIn(Message message, CharSequence sql) {
@@ -120,7 +120,7 @@ final class ProgramTypes {
             return null;
         }
         String text = sql.toString();
-        if (!(text.contains("typarray") || text.contains("typelem"))
+        if (!(text.contains("typarray") || text.contains("AS elemtype"))
                 || !BY_NAME.matcher(text).find()) {
             return null;
         }
@@ -155,6 +155,9 @@ final class ProgramTypes {
             } else if (type == NUMBERS) {
                 numberColumns.put(at, isText ? this::tellInText : this::tellInBinaryArray);
             }
+        }
+        if (numberColumns.size() == 1) {
+            numberColumns.clear();
         }
     }
 

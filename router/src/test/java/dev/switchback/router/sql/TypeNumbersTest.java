@@ -103,10 +103,10 @@ class TypeNumbersTest extends PortFixture {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
-            pair[] | typarray FROM pg_type t LEFT JOIN pg_enum ON enumtypid = t.oid WHERE t.oid = 'pair'::regtype
-            pair   | t.oid, typelem FROM pg_catalog.pg_type AS t WHERE t.typname = 'pair'
+            pair[] | typarray, t.oid FROM pg_type t LEFT JOIN pg_enum ON enumtypid = t.oid WHERE t.oid = 'pair'::regtype
+            pair   | t.oid, typelem AS elemtype FROM pg_catalog.pg_type AS t WHERE t.typname = 'pair'
             mood   | atttypid, typarray FROM pg_type JOIN pg_attribute ON attrelid = typrelid WHERE typname = 'pair' AND attnum = 1
-            pair[] | ARRAY[typarray] FROM pg_type t WHERE t.oid = to_regtype('pair')""")
+            pair[] | ARRAY[typarray], oid FROM pg_type t WHERE t.oid = to_regtype('pair')""")
     void aTypeThatASessionHasOnlyRegisteredKeepsItsNumber(String type, String question) {
         Consumer<ByteBuf> inText = RawClient.query("SELECT " + question);
         Consumer<ByteBuf> inBinary = RawClient.run("SELECT " + question).andThen(SYNC);
@@ -124,6 +124,19 @@ class TypeNumbersTest extends PortFixture {
             assertThat(first.send(inText).read()).isEqualTo(toldInText);
             second.send(inBinary).read();
             assertThat(second.firstValue).isEqualTo(toldInBinary);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            pair   | typelem, oid FROM pg_type WHERE typname = '_pair'
+            pair[] | typarray FROM pg_type JOIN pg_class c ON c.oid = typrelid WHERE typname = 'pair'""")
+    void anApplicationsOwnQuestionGetsTheNumberThatSqlCanUse(String type, String question) {
+        try (RawClient client = client()) {
+            client.ask("SELECT NULL::" + type);
+            cutOver();
+
+            assertThat(client.ask("SELECT " + question)).contains("D:" + numberOf(next, type));
         }
     }
 
