@@ -241,7 +241,7 @@ CREATE DOMAIN switchbacksql_leave_requests.latch AS boolean
 
 CREATE FUNCTION switchback_leave_requests.is_at_home(token text) RETURNS boolean
     LANGUAGE sql STABLE
-    AS $$SELECT '"switchback_leave_requests".boot'::pg_catalog.regclass::pg_catalog.oid OPERATOR(pg_catalog.=) 17154::pg_catalog.oid AND token OPERATOR(pg_catalog.<>) '' AND pg_catalog.starts_with(pg_catalog.pg_relation_filepath('"switchback_leave_requests".boot'), 'base/13573/')$$;
+    AS $$SELECT '"switchback_leave_requests".boot'::pg_catalog.regclass::pg_catalog.oid OPERATOR(pg_catalog.=) 17155::pg_catalog.oid AND token OPERATOR(pg_catalog.<>) '' AND pg_catalog.starts_with(pg_catalog.pg_relation_filepath('"switchback_leave_requests".boot'), 'base/13573/')$$;
 
 CREATE FUNCTION switchback_leave_requests.leave_home() RETURNS trigger
     LANGUAGE plpgsql SECURITY DEFINER
@@ -2367,6 +2367,21 @@ BEGIN
       AND tginitdeferred AND tgconstrrelid <> 0 AND coalesce(pg_partition_root(tgconstrrelid), tgconstrrelid) <> ALL (_tables));
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.has_only_altered(_links integer[]) RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  IF pg_current_xact_id_if_assigned() IS NULL THEN
+    RETURN false;
+  ELSIF NOT EXISTS (
+    SELECT FROM unnest('{pg_class, pg_attribute, pg_constraint, pg_depend}'::regclass[]) id
+    WHERE pg_stat_get_xact_tuples_inserted(id) + pg_stat_get_xact_tuples_updated(id) + pg_stat_get_xact_tuples_deleted(id) > 0)
+  THEN
+    RETURN false;
+  END IF;
+  RETURN NOT "switchbackfn_leave_requests".has_used_unsettled_rows(_links);
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.has_orphan(_link integer) RETURNS boolean
     LANGUAGE plpgsql
     AS $$
@@ -2447,6 +2462,35 @@ BEGIN
       LATERAL (SELECT xid FROM "switchbackmv_leave_requests".outbox WHERE link + 0 = l.id AND poster >= l.oldest ORDER BY poster OFFSET 0) e
     WHERE xid <> _own)
       OR NOT EXISTS (SELECT FROM "switchback_leave_requests".boot WHERE only_row AND "switchback_leave_requests".is_at_home(token));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.has_used_unsettled_rows(_links integer[]) RETURNS boolean
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    AS $$
+DECLARE
+  _used oid[] := ARRAY(SELECT relation FROM pg_lock_status() WHERE pid = pg_backend_pid() AND locktype = 'relation'
+                         AND mode IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock'));
+BEGIN
+  RETURN EXISTS (SELECT FROM unnest("switchbackfn_leave_requests".unsettled_relations(_links)) id
+                 WHERE id = ANY (_used) OR pg_stat_get_xact_numscans(id) + pg_stat_get_xact_blocks_fetched(id) > 0);
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.has_written() RETURNS boolean
@@ -4479,8 +4523,10 @@ DECLARE
 BEGIN
   -- It is the first, or RESET ALL has come between.
   IF _so_far.step IS NULL THEN
+    -- Serializable writers that look would fail each other. One whose only row here is its key's has no step to find.
     SELECT coalesce(max(step), 0) + 1, false, NULL, coalesce(sum(octet_length(record)), 0) INTO _so_far
-    FROM "switchbackfn_leave_requests".steps WHERE xid = _own AND step > 0;
+    FROM "switchbackfn_leave_requests".steps WHERE xid = _own AND step > 0
+      AND (SELECT pg_stat_get_xact_tuples_inserted(('"switchbackfn_leave_requests"' || '.steps')::regclass) <> 1);
     IF NOT (true OR _is_batch) THEN
       INSERT INTO "switchbackfn_leave_requests".steps SELECT _own, -2, k.*, false FROM unnest(_keys[:1]) k ON CONFLICT DO NOTHING;
     END IF;
@@ -9701,6 +9747,15 @@ BEGIN
   RETURN CASE WHEN cardinality(_keys) < 2000 THEN _keys END;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.unsettled_relations(_links integer[]) RETURNS oid[]
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _keys "switchbackfn_leave_requests".key[] := "switchbackfn_leave_requests".unsettled_keys(_links);
+BEGIN
+  RETURN "switchbackfn_leave_requests".relations_of(CASE WHEN _keys <> '{}' THEN ARRAY['public.leave_requests']::text[]::regclass[]::regclass[] ELSE (SELECT ARRAY['public.leave_requests']::text[]::regclass[])::regclass[] END);
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.without_prose(_sql text) RETURNS text
     LANGUAGE sql IMMUTABLE
     RETURN regexp_replace(_sql, '--[^\n]*|/\*(?:[^*]|\*+[^*/])*\*+/|\m[eE]''(?:[^''\\]|\\.|'''')*''|''[^'']*'''::text, ' '::text, 'g'::text);
@@ -10905,14 +10960,18 @@ BEGIN
   IF false OR to_regnamespace('"switchbackmv_leave_requests"') IS NULL THEN
     RETURN NULL;
   END IF;
-  -- To describe or analyze a table locks it too, and a count of scans may be an earlier transaction's. So it takes both.
+  -- Or this transaction's reads would count against the next one.
   PERFORM pg_stat_force_next_flush();
   _relations := "switchbackfn_leave_requests".relations_of((SELECT ARRAY['public.leave_requests']::text[]::regclass[])::regclass[]);
-  IF NOT _relations && ARRAY(
-    SELECT relation FROM pg_lock_status() WHERE pid = pg_backend_pid() AND locktype = 'relation' AND mode <> 'SIReadLock')
-    OR current_setting('track_counts')::boolean
-       AND NOT EXISTS (SELECT FROM unnest(_relations) id
-                       WHERE pg_stat_get_xact_numscans(id) + pg_stat_get_xact_tuples_fetched(id) > 0)
+  -- The counts outlast a savepoint, as its locks do not. A read by ctid counts only blocks, as ANALYZE does under its own lock.
+  IF NOT EXISTS (SELECT FROM unnest(_relations) id WHERE pg_stat_get_xact_numscans(id) + pg_stat_get_xact_tuples_fetched(id) > 0)
+     AND NOT EXISTS (
+       SELECT FROM pg_lock_status()
+       WHERE pid = pg_backend_pid() AND locktype = 'relation' AND mode <> 'SIReadLock' AND relation = ANY (_relations)
+         AND NOT EXISTS (SELECT FROM pg_index WHERE indexrelid = relation)
+       GROUP BY relation
+       HAVING NOT current_setting('track_counts')::boolean
+           OR pg_stat_get_xact_blocks_fetched(relation) > 0 AND bool_and(mode IN ('AccessShareLock', 'RowShareLock')))
   THEN
     RETURN NULL;
   END IF;
@@ -11078,19 +11137,17 @@ CREATE FUNCTION switchbacksql_leave_requests.met_unsettled_table(_links integer[
     SET lc_monetary TO 'C'
     AS $$
 DECLARE
-  _keys "switchbackfn_leave_requests".key[];
+  _relations oid[];
   _locked oid[];
-  _tables regclass[];
 BEGIN
   IF NOT "switchbackfn_leave_requests".has_unsettled(_links) THEN
     RETURN false;
   END IF;
-  _keys := "switchbackfn_leave_requests".unsettled_keys(_links);
+  _relations := "switchbackfn_leave_requests".unsettled_relations(_links);
   _locked := ARRAY(SELECT relation FROM pg_lock_status() WHERE pid = pg_backend_pid() AND locktype = 'relation'
                                                            AND mode <> 'SIReadLock');
-  _tables := CASE WHEN _keys <> '{}' THEN ARRAY['public.leave_requests']::text[]::regclass[]::regclass[] ELSE (SELECT ARRAY['public.leave_requests']::text[]::regclass[])::regclass[] END;
   RETURN NOT current_setting('track_counts')::boolean OR EXISTS (
-    SELECT FROM unnest("switchbackfn_leave_requests".relations_of(_tables)) id WHERE id = ANY (_locked) OR pg_stat_get_xact_numscans(id) > 0);
+    SELECT FROM unnest(_relations) id WHERE id = ANY (_locked) OR pg_stat_get_xact_numscans(id) > 0);
 END $$;
 
 CREATE FUNCTION switchbacksql_leave_requests.outwait_orphans(_links integer[]) RETURNS void
@@ -11210,7 +11267,8 @@ CREATE FUNCTION switchbacksql_leave_requests.unsettled(links integer[]) RETURNS 
     AS $$
 BEGIN
   -- The flush keeps this transaction's scans from counting against the next one, in met_unsettled_table.
-  RETURN CASE WHEN current_setting('transaction_isolation') = 'serializable' OR "switchbackfn_leave_requests".has_unsettled(links) OR "switchbackfn_leave_requests".may_be_ahead(links)
+  RETURN CASE WHEN current_setting('transaction_isolation') = 'serializable' OR "switchbackfn_leave_requests".may_be_ahead(links)
+                   OR "switchbackfn_leave_requests".has_unsettled(links) AND NOT "switchbackfn_leave_requests".has_only_altered(links)
               THEN pg_stat_force_next_flush() IS NOT NULL ELSE false END;
 END $$;
 

@@ -1044,6 +1044,10 @@ BEGIN
       AND tginitdeferred AND tgconstrrelid <> 0 AND coalesce(pg_partition_root(tgconstrrelid), tgconstrrelid) <> ALL (_tables));
 END $$;
 
+CREATE FUNCTION switchbackfn_employees.has_only_altered(_links integer[]) RETURNS boolean
+    LANGUAGE sql
+    RETURN false;
+
 CREATE FUNCTION switchbackfn_employees.has_partitioned_root(k switchbackfn_employees.key) RETURNS boolean
     LANGUAGE plpgsql STABLE
     AS $$
@@ -6801,7 +6805,8 @@ CREATE FUNCTION switchbacksql_employees.unsettled(links integer[]) RETURNS boole
     AS $$
 BEGIN
   -- The flush keeps this transaction's scans from counting against the next one, in met_unsettled_table.
-  RETURN CASE WHEN current_setting('transaction_isolation') = 'serializable' OR "switchbackfn_employees".has_unsettled(links) OR "switchbackfn_employees".may_be_ahead(links)
+  RETURN CASE WHEN current_setting('transaction_isolation') = 'serializable' OR "switchbackfn_employees".may_be_ahead(links)
+                   OR "switchbackfn_employees".has_unsettled(links) AND NOT "switchbackfn_employees".has_only_altered(links)
               THEN pg_stat_force_next_flush() IS NOT NULL ELSE false END;
 END $$;
 
