@@ -1,0 +1,28 @@
+# The whole job on one machine
+
+## The question
+[At full size](the-month-end-at-full-size.md), neither the three migrations together nor a move of many links reached contract. Do they on one machine, now that [links share their server's lanes](bugs/many-links-overloaded-one-server.md)?
+
+**Both reached contract, and no check found a violation. Both failed requests on the way.**
+
+## The method
+A local fleet with two routers and two agents, the example's plans and two applications, and `bin/bench fill` and `drive --contract`. The employees' keys follow Zipf's law. Every process, the load's too, shared five cores of a busy machine.
+Each step was given to all migrations at once: `start`, `cutover`, `rollback`, `cutover`, `verify`, `approve` and `contract`. Each exited 0 at its first try.
+
+| One run each | A split, a rebuild and an extraction | An extraction alone |
+|---|---|---|
+| Shards | 4 | 16, to one |
+| Records | 60,000 employees and 20,000 leave requests | 40,000 leave requests |
+| Writes a second, with as many reads | 200 and 40, beside 5 searches | 60, through the service route and the port |
+| From `start` until contracted | 275 s | 103 s |
+| Checked | 148,629 requests and 1,444 searches | 16,824 requests |
+| Failed until verified | 11,431 requests and 194 searches | 24 |
+| Failed in the handoffs | 17 | 130 |
+| Failed from then on | 0 | 0 |
+
+## What is still wrong
+Nearly all of the first run's failures fell in 30 s, from 16 s after the three starts. For half of that no request of the employees' was answered in time. It ended by itself, shortly before the split was verified, and a second run did the same.
+The clients got 503 `unavailable` and 504, and the agents logged nothing meanwhile. The fleet's Java processes alone took about 2.7 of the five cores. The cause was not traced. No thread dump was taken, which is the next step.
+
+## What failed on the way
+A first try shared its five cores with a test suite and its second OpenSearch. The index was suspended again and again, and the rebuild was not verified in eight minutes. The other two contracted, and all 446,281 requests passed the check.
