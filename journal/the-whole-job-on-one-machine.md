@@ -21,8 +21,11 @@ Each step was given to all migrations at once: `start`, `cutover`, `rollback`, `
 | Failed from then on | 0 | 0 |
 
 ## What is still wrong
-Nearly all of the first run's failures fell in 30 s, from 16 s after the three starts. For half of that no request of the employees' was answered in time. It ended by itself, shortly before the split was verified, and a second run did the same.
-The clients got 503 `unavailable` and 504, and the agents logged nothing meanwhile. The fleet's Java processes alone took about 2.7 of the five cores. The cause was not traced. No thread dump was taken, which is the next step.
+Nearly all of the first run's failures fell in 30 s, from 16 s after the three starts. For half of that no request of the employees' was answered in time. It ended by itself, shortly before the split was verified, and a second run did the same. A third failed fewer.
+The clients got 503 `unavailable` and 504. The fleet's Java processes alone took about 2.7 of the five cores.
+
+The cause was not traced. In the second run OpenSearch left calls unanswered for 10 s. In the third, an agent's threads showed 14 streams of the copy and 9 rounds waiting for it, with 75 searches behind them.
+Writes wait for both layouts in a rebuild, so our guess is that the copies begin with too many streams for a cluster that is short of processors. That would not explain the failed reads.
 
 ## What failed on the way
 A first try shared its five cores with a test suite and its second OpenSearch. The index was suspended again and again, and the rebuild was not verified in eight minutes. The other two contracted, and all 446,281 requests passed the check.

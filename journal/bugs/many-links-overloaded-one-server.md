@@ -20,7 +20,7 @@ A server's links share 12 groups, with at least one each. A batch, a write that 
 | After | 106 | 3,324, at contract | 0 |
 
 ## Test
-`LanesTest.pastItsShareOfAServerWritesGatherBehindASlowGroupAndABatchGoesBesideIt`, and the check.
+`LanesTest.pastItsShareOfAServerWritesGatherBehindASlowGroupAndABatchGoesBesideIt`. The check then passed, with no failure in 24,154 writes.
 
 ## Cost
 With 12 links or more on a server, a write may wait for its link's running group. Not measured on a large server.
