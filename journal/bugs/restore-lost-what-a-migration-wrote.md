@@ -23,6 +23,8 @@ A refused value was only saved in `repairs`, and a record that was held back los
 ## Test
 Four cases of `NewcomerTablesTest`, which all failed without the fix.
 
+The same tester found that a parent with no key lost its children, which had the same cause, and that a row which was made again kept its earlier identity. Such a row now counts as another. `aParentMayHaveNoKeyOrAnIdentityOutsideIt` has both.
+
 ## Cost
 Such a readmit waits for direct readers of the tables on both sides of a lifted key, and reads the referring table once. A key that is added again acts after a table's older ones.
 A commit that draws from a new sequence makes one more look-up, and any commit in a group's old store looks at each sequence that it has locked. Neither was timed.

@@ -25,7 +25,7 @@ Such a rollback takes as long as an unthrottled verification. A value that the o
 A check constraint would refuse such a value as it is loaded, but the application would see it, and it could not stand for a unique rule. A move first noted its progress under the fingerprint, which every `TRUNCATE` moves.
 
 ## What is left
-A rollback that comes with a readmit, or whose new store is silent, carries nothing: only a store that serves can send its records again.
+A rollback that came with a readmit, or whose new store was silent, carried nothing. [That has its own entry](load-left-by-a-closed-store.md).
 
 ## What a tester then found
 An independent tester (a model) left the load's transaction open. No mark showed it, the rollback went on, and `--all` dropped the rows. A rollback now waits for whoever has changed one of our triggers.

@@ -1135,6 +1135,9 @@ DECLARE
   _was_open boolean;
 BEGIN
   _was_open := "switchbackfn_leave_requests".lock_slices(_wait_ms, _link, _epochs);
+  IF _was_open AND NOT true THEN
+    PERFORM "switchbackfn_leave_requests".require_no_late_load(_link);
+  END IF;
   -- So that no handoff overtakes a value. The new store must seal what it sends, and has done that beforehand.
   IF _was_open AND "switchbackfn_leave_requests".owes() THEN
     IF true THEN
@@ -6910,6 +6913,52 @@ BEGIN
   END IF;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.require_no_late_load(_link integer) RETURNS void
+    LANGUAGE plpgsql
+    SET jit TO 'off'
+    AS $$
+DECLARE
+  _seen text;
+BEGIN
+  SELECT mark INTO _seen FROM "switchbackfn_leave_requests".loads_seen
+  WHERE link = _link AND epoch = (SELECT max(epoch) FROM "switchbackmv_leave_requests".fences WHERE link = _link AND authority);
+  IF NOT FOUND THEN
+    RETURN;
+  END IF;
+  -- In this order, and in a snapshot each, since one may commit in between.
+  PERFORM FROM (-- The transactions that have changed our triggers. No mark shows that until they commit, and they pass no fence.
+SELECT DISTINCT coalesce(l.pid, 0) AS pid, l.virtualtransaction AS transaction,
+       coalesce('pid ' || l.pid || ' (' || concat_ws(', ', a.usename, nullif(a.application_name, ''), 'with our triggers off') || ')',
+                'a prepared transaction') AS description
+FROM pg_trigger g JOIN pg_locks l ON l.transactionid = g.xmax AND l.granted LEFT JOIN pg_stat_activity a USING (pid)
+WHERE tgfoid IN (SELECT oid FROM pg_proc WHERE pronamespace = to_regnamespace('"switchbackfn_leave_requests"'))
+  AND (a.usename, a.application_name) IS DISTINCT FROM (session_user, 'switchback')) o;
+  IF NOT FOUND THEN
+    PERFORM FROM (-- The mark is not the fingerprint, which each TRUNCATE moves, so that a long pass would never count.
+SELECT l.link, now AS mark, c.upto AS after
+FROM "switchbackmv_leave_requests".links l
+CROSS JOIN md5(concat(ARRAY(SELECT "switchbackfn_leave_requests".capture_mark(to_regclass(relation)) FROM "switchback_leave_requests".trigger_marks ORDER BY relation),
+                      ARRAY(SELECT concat(p.copy, ' ', g.xmin) FROM "switchback_leave_requests".partition_marks p LEFT JOIN pg_trigger g ON g.oid = p.copy
+                            WHERE p.mark <> g.xmin::text OR -- A condition on its mark p. A partition that is dropped or detached takes its rows along, and no trigger sees them go.
+(p.mark = 'left' OR NOT EXISTS (SELECT FROM pg_trigger WHERE oid = p.copy AND pg_partition_root(tgrelid) = to_regclass(p.relation))) ORDER BY p.copy))) now
+LEFT JOIN "switchbackfn_leave_requests".loads_carried c ON (c.link, c.mark) = (l.link, now)
+WHERE EXISTS (-- Of those, the ones that someone is known to have had a hand in. A restore from a dump gives every trigger another number, but keeps
+-- how it is enabled.
+SELECT relation FROM "switchback_leave_requests".trigger_marks m, "switchbackfn_leave_requests".capture_mark(to_regclass(relation)) now
+WHERE relation IN (-- The tables whose rows may have changed in their own layout alone.
+SELECT relation FROM "switchbackfn_leave_requests".bypassed UNION SELECT relation FROM "switchback_leave_requests".partition_marks p WHERE -- A condition on its mark p. A partition that is dropped or detached takes its rows along, and no trigger sees them go.
+(p.mark = 'left' OR NOT EXISTS (SELECT FROM pg_trigger WHERE oid = p.copy AND pg_partition_root(tgrelid) = to_regclass(p.relation))))
+  AND (bypassed OR split_part(mark, ' ', 1) = split_part(now, ' ', 1)
+       OR translate(mark, '0123456789', '') IS DISTINCT FROM translate(now, '0123456789', '')
+       OR EXISTS (SELECT FROM "switchback_leave_requests".partition_marks p WHERE (p.relation, p.mark) = (m.relation, 'left')))) AND (c.link IS NULL OR c.upto IS NOT NULL)
+  AND (l.verified_round = l.round AND starts_with(l.verdict_fingerprint, "switchbackfn_leave_requests".fingerprint())
+       AND NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".differences d WHERE d.link = l.link)) IS NOT TRUE) u WHERE link = _link AND mark IS DISTINCT FROM _seen;
+  END IF;
+  IF FOUND THEN
+    RAISE SQLSTATE 'SB503' USING MESSAGE = 'a load with our triggers off has just begun';
+  END IF;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.require_no_orphan(_link integer) RETURNS void
     LANGUAGE plpgsql
     SET search_path TO 'pg_catalog', 'pg_temp'
@@ -12154,6 +12203,12 @@ CREATE TABLE switchbackfn_leave_requests.loads_presumed (
     presumed boolean NOT NULL
 );
 
+CREATE TABLE switchbackfn_leave_requests.loads_seen (
+    link integer NOT NULL,
+    epoch bigint NOT NULL,
+    mark text
+);
+
 CREATE TABLE switchbackfn_leave_requests."migration extract-leave uses this column" (
     id integer
 );
@@ -12184,6 +12239,10 @@ CREATE VIEW switchbackfn_leave_requests.misplaced_triggers AS
            FROM acting acting_1
           GROUP BY acting_1.tgrelid
          HAVING (bool_or(acting_1.is_late) AND bool_or(acting_1.writes)))));
+
+CREATE TABLE switchbackfn_leave_requests.paid (
+    link integer NOT NULL
+);
 
 CREATE SEQUENCE switchbackfn_leave_requests.password
     START WITH 1
@@ -12662,6 +12721,12 @@ ALTER TABLE ONLY switchbackfn_leave_requests.loads_carried
 
 ALTER TABLE ONLY switchbackfn_leave_requests.loads_presumed
     ADD CONSTRAINT loads_presumed_pkey PRIMARY KEY (presumed);
+
+ALTER TABLE ONLY switchbackfn_leave_requests.loads_seen
+    ADD CONSTRAINT loads_seen_pkey PRIMARY KEY (link);
+
+ALTER TABLE ONLY switchbackfn_leave_requests.paid
+    ADD CONSTRAINT paid_pkey PRIMARY KEY (link);
 
 ALTER TABLE ONLY switchbackfn_leave_requests.spelled
     ADD CONSTRAINT spelled_pkey PRIMARY KEY (relation, name);

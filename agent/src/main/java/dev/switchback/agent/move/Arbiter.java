@@ -4,6 +4,7 @@ import dev.switchback.protocol.Epoch;
 import dev.switchback.stores.api.ByteBudget;
 import dev.switchback.stores.api.Contents;
 import dev.switchback.stores.api.Disputes;
+import dev.switchback.stores.api.Loads;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.StoreException;
 import java.util.List;
@@ -42,6 +43,12 @@ record Arbiter(Ends ends, Epoch epoch) {
                 decide(ends.other(earlier), keys);
             });
         }
+    }
+
+    /** For a rollback that finds the new store closed: what was loaded there while it served has its way. */
+    void carryLoads(Loads loads, Loads.Uncarried due) {
+        compareContent(ends.old());
+        loads.noteCarried(due, null);
     }
 
     /**
@@ -107,10 +114,11 @@ record Arbiter(Ends ends, Epoch epoch) {
 
     private void decide(End winner, List<List<String>> keys) {
         ends.next().ranges().voidVerdict();
-        winner.side()
-                .journal()
-                .disputes()
-                .prevail(epoch, ends.other(winner).side().journal().disputes().giveWay(epoch, keys));
+        Disputes later = winner.side().journal().disputes();
+        Disputes earlier = ends.other(winner).side().journal().disputes();
+        later.prevail(
+                epoch,
+                later.holdsAmendedValues() ? earlier.giveWayWithOwed(epoch, keys) : earlier.giveWay(epoch, keys));
     }
 
     private void forEachDifference(Disputes.Span span, Consumer<List<List<String>>> action) {

@@ -3,6 +3,7 @@ package dev.switchback.agent.move;
 import dev.switchback.agent.pass.Pass;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.protocol.spec.Amendment;
 import dev.switchback.stores.api.ByteBudget;
 import dev.switchback.stores.api.Contents;
 import dev.switchback.stores.api.LockAttempt;
@@ -115,6 +116,11 @@ final class LinkMirror implements Mirror {
     @Override
     public void beginRound(DatasetOrders orders, LockAttempt attempt) {
         MigrationOrders migration = Objects.requireNonNull(orders.migration());
+        Amendment amendment = migration.amendment();
+        if (amendment != null) {
+            // No round begins while either store has values to carry.
+            ends.both().forEach(end -> end.side().journal().disputes().noteAmendedValuesHeld(amendment.number()));
+        }
         ends.next().side().armTriggers(orders, attempt);
         ranges.beginRound(migration.verifyRound(), ends.old().side().armTriggers(orders, attempt));
         repair = migration.repair();

@@ -7,6 +7,7 @@ import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.ShardFacts;
 import dev.switchback.protocol.orders.ShardOrders;
 import dev.switchback.stores.api.Fences;
+import dev.switchback.stores.api.Loads;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.Siblings;
 import dev.switchback.stores.api.Standing;
@@ -40,13 +41,16 @@ final class LinkSteps {
     private final LockAttempt attempt;
     private final Runnable requireIndexesFollowed;
     private final ViewRefreshes refreshes;
+    private final UncarriedRows uncarriedRows;
 
     LinkSteps(
             Ends ends,
             DatasetOrders dataset,
             LockAttempt attempt,
             Runnable requireIndexesFollowed,
-            ViewRefreshes refreshes) {
+            ViewRefreshes refreshes,
+            UncarriedRows uncarriedRows) {
+        this.uncarriedRows = uncarriedRows;
         this.refreshes = refreshes;
         this.requireIndexesFollowed = requireIndexesFollowed;
         this.ends = ends;
@@ -77,9 +81,13 @@ final class LinkSteps {
         }
         if (contracting) {
             contract(!orders.readmit() && orders.epoch().isAfter(ofOld.highestEpoch()));
-        } else if (orders.routes().stream().noneMatch(route -> route.authority().equals(next.layout()))) {
+        } else if (isAllForOld()) {
             next.fences().dropIdleKeys();
         }
+    }
+
+    private boolean isAllForOld() {
+        return orders.routes().stream().noneMatch(route -> route.authority().equals(next.layout()));
     }
 
     private Standing installBoth() {
@@ -177,6 +185,13 @@ final class LinkSteps {
             return;
         }
         boolean served = isServed(before, newBefore);
+        boolean rollsBack = !contracting && isAllForOld();
+        if ((!before.valid() && !contracting) || (!newBefore.valid() && !rollsBack)) {
+            uncarriedRows.requireStillEqual();
+        }
+        if (newBefore.fences().stream().anyMatch(Standing.Fence::authority)) {
+            next.side().loads().ifPresent(Loads::noteSeen);
+        }
         LockAttempt locks = served ? attempt : attempt.insisting();
         Standing ofNew;
         Standing ofOld;
@@ -206,6 +221,9 @@ final class LinkSteps {
             }
             reconciler.recallDeletes();
             compared = reconciler.compareContent(earlier -> !contracting || earlier.equals(next));
+            if (rollsBack) {
+                reconciler.carryLoads(detach);
+            }
             reconciler.send(old);
             reconciler.passOnHorizon(old);
             // At contract the old store is about to go, so it need not be able to hold what the new one has taken.

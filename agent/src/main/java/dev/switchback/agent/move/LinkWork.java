@@ -51,6 +51,7 @@ public final class LinkWork implements ShardOrLink {
     private final LinkMarks marks;
     private final LinkSequences sequences;
     private final ViewRefreshes refreshes;
+    private final UncarriedRows uncarriedRows;
     private final CatchUp catchUp;
     private final OldServerReturn oldReturn;
     private final LinkVitals vitals;
@@ -87,6 +88,7 @@ public final class LinkWork implements ShardOrLink {
         this.marks = new LinkMarks(ends);
         this.sequences = new LinkSequences(ends);
         this.refreshes = new ViewRefreshes(ends);
+        this.uncarriedRows = new UncarriedRows(ends);
         this.sweep = new LinkSweep(ends, InstantSource.system());
         this.catchUp = new CatchUp(ends);
         this.oldReturn = new OldServerReturn(ends);
@@ -256,6 +258,9 @@ public final class LinkWork implements ShardOrLink {
             return Optional.empty();
         }
         sequences.seen(ofOld);
+        if (ofOld.valid() && ofNew.valid()) {
+            uncarriedRows.look();
+        }
         MirrorFacts progress = next.facts();
         ShardFacts facts = new ShardFacts(
                 ShardFacts.bootOfLink(old.boot(), next.boot()),
@@ -342,7 +347,7 @@ public final class LinkWork implements ShardOrLink {
         if (orders.shards().get(ends.link()).suspension()) {
             catchUp.run(orders, attempt);
         } else {
-            new LinkSteps(ends, orders, attempt, requireIndexesFollowed, refreshes).run();
+            new LinkSteps(ends, orders, attempt, requireIndexesFollowed, refreshes, uncarriedRows).run();
         }
     }
 

@@ -54,6 +54,7 @@ record LoadCarrier(Ends ends, DatasetOrders orders, LockAttempt attempt) {
 
     private void carry(Loads loads) {
         loads.requireNoneOpen();
+        loads.noteSeen();
         Standing standing = loads.uncarried().flatMap(_ -> serving()).orElse(null);
         if (standing == null) {
             return;

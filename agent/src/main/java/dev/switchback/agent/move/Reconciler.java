@@ -71,6 +71,16 @@ final class Reconciler {
         return earlier.isPresent();
     }
 
+    /** For a rollback. A detach has given up the loads from before it. */
+    void carryLoads(@Nullable Epoch detach) {
+        ends.next()
+                .side()
+                .loads()
+                .filter(_ -> !suspects.isOldUnfilled())
+                .ifPresent(loads -> loads.seenAfter(detach == null ? Epoch.NONE : detach)
+                        .ifPresent(due -> new Arbiter(ends, epoch).carryLoads(loads, due)));
+    }
+
     /** Gives each store back the tombstones that the other one's disk is too old to have taken. The outbox must be drained. */
     void recallDeletes() {
         for (End end : ends.both()) {

@@ -21,6 +21,19 @@ public interface Disputes {
     /** Saves its rows of these records, and returns their keys. It leaves out those with values that an amendment has yet to carry. */
     List<List<String>> giveWay(Epoch readmit, List<List<String>> keys);
 
+    /** The same for a store whose rival {@link #holdsAmendedValues}. What it has yet to carry is then outdated too. */
+    default List<List<String>> giveWayWithOwed(Epoch readmit, List<List<String>> keys) {
+        return giveWay(readmit, keys);
+    }
+
+    /** For once both stores have carried all that this amendment found. */
+    default void noteAmendedValuesHeld(int amendment) {}
+
+    /** Whether that was noted of its last amendment. */
+    default boolean holdsAmendedValues() {
+        return false;
+    }
+
     /** Gives its records a version of the readmit's epoch, unless they have one. */
     void prevail(Epoch readmit, List<List<String>> keys);
 

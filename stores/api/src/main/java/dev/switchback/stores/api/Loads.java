@@ -1,5 +1,6 @@
 package dev.switchback.stores.api;
 
+import dev.switchback.protocol.Epoch;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,12 @@ public interface Loads {
     void requireNoneOpen();
 
     Optional<Uncarried> uncarried();
+
+    /** Of a link that serves, and is about to be closed. From now on its close fails if it meets a later load. */
+    void noteSeen();
+
+    /** Those that were so noted while the link served at a later epoch than this one, if none has come since. */
+    Optional<Uncarried> seenAfter(Epoch epoch);
 
     /** The stores agree up to this key, or throughout if there is none. */
     void noteCarried(Uncarried loads, @Nullable List<String> upto);

@@ -4,6 +4,7 @@ import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.orders.DatasetOrders;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** One end of a link: its records in the old store, or in the new. Every call may fail with a {@link StoreException}. */
@@ -43,6 +44,11 @@ public interface Side {
 
     /** Present only if all that draws from the sequences changes hands at once, as with a whole database. */
     Optional<SequenceLoans> sequenceLoans();
+
+    /** A digest of each table that moves with the database, and whose rows are not carried. */
+    default Map<String, String> uncarriedRows() {
+        return Map.of();
+    }
 
     /** Present only for a new store whose capture of writes can be turned off. */
     default Optional<Loads> loads() {

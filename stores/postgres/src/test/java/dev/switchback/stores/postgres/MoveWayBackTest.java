@@ -1,10 +1,14 @@
 package dev.switchback.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Json;
+import dev.switchback.protocol.spec.Slicing;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Collections;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,6 +52,51 @@ class MoveWayBackTest {
 
             assertThat(rig.awaitRoutes().old.texts("SELECT id + code FROM items"))
                     .containsOnly("601");
+        }
+    }
+
+    @Test
+    void aRollbackThatComesAsAReadmitCarriesItToo() throws SQLException {
+        try (MoveRig rig = MoveRig.ofGroup(
+                "CREATE TABLE items (id int PRIMARY KEY, code int UNIQUE NOT NULL); INSERT INTO items SELECT n, n FROM generate_series(1, 40) n")) {
+            rig.start()
+                    .fill()
+                    .cutOver()
+                    .next
+                    .getFirst()
+                    .alter(WayBackTest.load("items", "code = -code") + WayBackTest.load("items", "code = 41 - id"));
+
+            rig.backUp(rig.next.getFirst()).restore();
+            assertThat(rig.beginHandoff(true).readmit().awaitRoutes().old.texts("SELECT DISTINCT id + code FROM items"))
+                    .containsOnly("41");
+        }
+    }
+
+    @Test
+    void aLoadAfterTheLastLookStopsTheClose() throws SQLException {
+        try (MoveRig rig = MoveRig.ofGroup(STAFF)) {
+            rig.start().fill().cutOver().stopAgent();
+            rig.side(false).loads().orElseThrow().noteSeen();
+            rig.next.getFirst().alter(WayBackTest.load("early", "pay = 7"));
+
+            assertThatThrownBy(() -> rig.side(false)
+                            .fences()
+                            .close(Collections.nCopies(Slicing.BUCKETS, new Epoch(99)), Rig.PATIENT))
+                    .hasMessageContaining("has just begun");
+            assertThat(rig.startAgent().rollBack().old.texts("SELECT pay FROM early"))
+                    .containsOnly("7");
+        }
+    }
+
+    @Test
+    void aLoadThatNoRollbackCouldCarryOutlastsItsTables() throws SQLException {
+        try (MoveRig rig = MoveRig.ofGroup(STAFF)) {
+            Database next = rig.start().fill().cutOver().next.getFirst();
+            next.alter(WayBackTest.load("early", "pay = 7"));
+            rig.remove();
+
+            assertThat(next.texts("SELECT fields ->> 'pay' FROM switchbackkept_" + Fixtures.DATASET + ".rows"))
+                    .contains("7");
         }
     }
 

@@ -79,6 +79,19 @@ class NewcomerTablesTest {
     }
 
     @Test
+    void aParentMayHaveNoKeyOrAnIdentityOutsideIt() throws SQLException {
+        commit("""
+                CREATE TABLE team (code text PRIMARY KEY, n int GENERATED ALWAYS AS IDENTITY); CREATE TABLE site (code text UNIQUE);
+                CREATE TABLE desk (team text REFERENCES team, site text REFERENCES site (code) ON DELETE CASCADE);
+                INSERT INTO team VALUES ('ops'); INSERT INTO site VALUES ('a'); INSERT INTO desk VALUES (NULL, 'a')""");
+        assertOutlastsTheDisk(
+                "DELETE FROM team; INSERT INTO team VALUES ('ops'); INSERT INTO site VALUES ('b')",
+                "team",
+                "site",
+                "desk");
+    }
+
+    @Test
     void rowsMayReferBetweenThemAndMembers() throws SQLException {
         commit("""
                 CREATE TABLE plan (id int PRIMARY KEY, author int REFERENCES account ON DELETE CASCADE); INSERT INTO plan VALUES (1, 1);
@@ -125,6 +138,27 @@ class NewcomerTablesTest {
         assertThat(rig.old.texts(
                         "SELECT relation FROM " + Names.of(Fixtures.DATASET).move() + ".newcomers"))
                 .containsOnly("public.job_id_seq");
+    }
+
+    @Test
+    void aDeleteFromBeforeAmendDoesNotComeBack() throws SQLException {
+        commit(
+                "CREATE TABLE pass (id int PRIMARY KEY); INSERT INTO pass VALUES (1), (2); ALTER TABLE account ADD x int; UPDATE account SET x = 1");
+        Database.Backup earlier = rig.backUp(rig.old);
+        commit("DELETE FROM pass WHERE id = 1; ALTER TABLE account DROP x; ALTER TABLE account ADD x int");
+
+        assertThat(rig.amend().restore(earlier).verify().faults()).isEmpty();
+        assertThat(rig.old.texts("SELECT concat(pass.id, x) FROM pass, account"))
+                .containsExactly("2");
+    }
+
+    @Test
+    void noneMayTakeAMembersName() throws SQLException {
+        commit("CREATE TABLE successor (LIKE account)");
+
+        assertThatThrownBy(
+                        () -> commit("ALTER TABLE account RENAME TO former; ALTER TABLE successor RENAME TO account"))
+                .hasMessageContaining("one copy");
     }
 
     private void assertOutlastsTheDisk(String write, String... tables) throws SQLException {

@@ -194,7 +194,12 @@ class OnlyCopyTest {
 
             rig.remove();
 
-            assertThat(kept(next, "fields ->> 'id'")).containsExactly("public.invoices 3");
+            assertThat(kept(next, "concat(fields ->> 'id', ' ', substring(reason FROM 'null|triggers off'))"))
+                    .containsExactlyInAnyOrder(
+                            "public.invoices 3 null",
+                            "public.invoices 1 triggers off",
+                            "public.invoices 2 triggers off",
+                            "public.invoices 3 triggers off");
         }
     }
 

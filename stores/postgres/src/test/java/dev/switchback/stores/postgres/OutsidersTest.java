@@ -48,6 +48,29 @@ class OutsidersTest {
     }
 
     @Test
+    void aStoreThatIsRestoredWithoutThemStaysClosed() throws SQLException {
+        try (MoveRig rig = MoveRig.ofGroup(ACCOUNT)) {
+            Database next = Database.newStore();
+            rig.next.add(next);
+            next.alterAsSuperuser(EXTENSION);
+            rig.old.alterAsSuperuser(EXTENSION);
+            Database.Backup earlier = rig.start().fill().backUp(next);
+            rig.old.alter("INSERT INTO rate VALUES (1)");
+            next.alter("INSERT INTO rate VALUES (1)");
+            rig.verify().cutOver();
+
+            earlier.restore();
+            rig.readmit().awaitWaiting("public.rate");
+            next.alter("INSERT INTO rate VALUES (1)");
+            rig.awaitRoutes();
+
+            // A difference from before a restart is no sign of a restore.
+            next.alter("INSERT INTO rate VALUES (2)");
+            rig.restore(rig.backUp(next));
+        }
+    }
+
+    @Test
     void soMustThoseInALaterPartitionOfItsTable() throws SQLException {
         String queue = """
                 CREATE EXTENSION citext; CREATE TABLE queue (id int) PARTITION BY RANGE (id); ALTER EXTENSION citext ADD TABLE queue;
@@ -84,6 +107,18 @@ class OutsidersTest {
             assertThatThrownBy(rig::start).hasMessageContaining("public.rate");
             rig.old.alterAsSuperuser(grant);
             rig.start();
+        }
+    }
+
+    @Test
+    void aRightThatOnlyTheMirrorHasLostIsNotTakenFromTheAuthority() throws SQLException {
+        String grant = "GRANT SELECT ON TABLE public.account TO pg_monitor;";
+        try (MoveRig rig = MoveRig.ofGroup(ACCOUNT + grant).start().fill()) {
+            rig.next.getFirst().alter("REVOKE ALL ON account FROM pg_monitor");
+
+            assertThatThrownBy(rig::amend).hasMessageContaining("only in the new store");
+            rig.next.getFirst().alter(grant);
+            assertThat(rig.verify().faults()).isEmpty();
         }
     }
 

@@ -4,7 +4,10 @@ import dev.switchback.stores.api.Environment;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What extensions keep in tables of their own. A whole database's move does not carry it, so both stores must have it already. */
@@ -41,11 +44,20 @@ public final class ExtensionRows {
         return new SqlTemplate().render(QUERIES + "relations");
     }
 
+    /** Their digests, by name. */
+    public static Map<String, String> ofReadableTables(Session session) {
+        return relations(session)
+                .filter(relation -> !relation.sequence() && relation.query() != null)
+                .collect(Collectors.toMap(Relation::name, relation -> relation.digest(session), String::concat));
+    }
+
     static List<Environment.Trait> traits(Session session) {
+        return relations(session).map(relation -> relation.trait(session)).toList();
+    }
+
+    private static Stream<Relation> relations(Session session) {
         return session
                 .records(new SqlTemplate().with("relations", query()).render(QUERIES + "digests"), Relation.class)
-                .stream()
-                .map(relation -> relation.trait(session))
-                .toList();
+                .stream();
     }
 }

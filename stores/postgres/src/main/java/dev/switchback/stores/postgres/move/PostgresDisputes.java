@@ -31,14 +31,44 @@ record PostgresDisputes(LinkCalls calls) implements Disputes {
 
     @Override
     public List<List<String>> giveWay(Epoch readmit, List<List<String>> keys) {
+        return giveWay(readmit, keys, false);
+    }
+
+    @Override
+    public List<List<String>> giveWayWithOwed(Epoch readmit, List<List<String>> keys) {
+        return giveWay(readmit, keys, true);
+    }
+
+    private List<List<String>> giveWay(Epoch readmit, List<List<String>> keys, boolean withOwed) {
         return during(readmit, (session, template) -> {
-            List<List<String>> given =
-                    session.hasRelation(calls.datasetShard().names().code() + ".owed")
-                            ? session.query(template.render(STATEMENTS + "not_owed"), Parcels::key, parameter(keys))
-                            : keys;
+            List<List<String>> given = !withOwed
+                            && session.hasRelation(calls.datasetShard().names().code() + ".owed")
+                    ? session.query(template.render(STATEMENTS + "not_owed"), Parcels::key, parameter(keys))
+                    : keys;
             session.texts(template.render(STATEMENTS + "save"), parameter(given));
             return given;
         });
+    }
+
+    @Override
+    public void noteAmendedValuesHeld(int amendment) {
+        try (Session session = calls.session()) {
+            if (keepsPaid(session)) {
+                session.texts(template(session).render(STATEMENTS + "note_paid"), amendment);
+            }
+        }
+    }
+
+    @Override
+    public boolean holdsAmendedValues() {
+        try (Session session = calls.session()) {
+            return keepsPaid(session) && session.isTrue(template(session).render(STATEMENTS + "is_paid"));
+        }
+    }
+
+    /** Not under the functions of 0.5. */
+    private boolean keepsPaid(Session session) {
+        return session.hasRelation(calls.datasetShard().names().code() + ".paid");
     }
 
     @Override

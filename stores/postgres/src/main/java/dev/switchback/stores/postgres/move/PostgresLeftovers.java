@@ -132,6 +132,7 @@ public record PostgresLeftovers(DatasetShard datasetShard, Predicate<Moving> isM
         return (CodeVersion.read(session, datasetShard.names()).amendment() > 0
                         ? salvage.ofTablesAndOutbox(installed.tables())
                         : salvage.ofTables(installed.tables()))
+                + salvage.ofLoaded(PostgresLoads.onlyHere(session, datasetShard.names()))
                 + salvage.ofOtherTables(made)
                 + inUse.bequeath(
                         made.stream().filter(each -> !unused.contains(each)).toList())

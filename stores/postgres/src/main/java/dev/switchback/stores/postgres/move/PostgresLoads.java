@@ -1,7 +1,8 @@
 package dev.switchback.stores.postgres.move;
 
+import dev.switchback.protocol.Epoch;
 import dev.switchback.stores.api.Loads;
-import dev.switchback.stores.postgres.codegen.capture.UntriggeredWrites;
+import dev.switchback.stores.postgres.codegen.move.MoveCode;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.shard.DatasetShard;
@@ -24,17 +25,37 @@ public record PostgresLoads(DatasetShard datasetShard, int link) implements Load
 
     @Override
     public Optional<Uncarried> uncarried() {
+        return first(template().fill("SELECT mark, after FROM (${uncarried}) u WHERE link = ?"), link);
+    }
+
+    @Override
+    public void noteSeen() {
+        try (Session session = datasetShard.server().background()) {
+            if (areWatched(session)) {
+                session.texts(template().render("move/move_loads#note_seen"), link);
+            }
+        }
+    }
+
+    @Override
+    public Optional<Uncarried> seenAfter(Epoch epoch) {
+        return first(template().render("move/move_loads#owed"), link, epoch.value());
+    }
+
+    private Optional<Uncarried> first(String query, Object... parameters) {
         try (Session session = datasetShard.server().background()) {
             return areWatched(session)
-                    ? session
-                            .records(
-                                    template().fill("SELECT mark, after FROM (${uncarried}) u WHERE link = ?"),
-                                    Uncarried.class,
-                                    link)
-                            .stream()
+                    ? session.records(query, Uncarried.class, parameters).stream()
                             .findAny()
                     : Optional.empty();
         }
+    }
+
+    /** The tables that may hold the only copy of a load. */
+    static List<String> onlyHere(Session session, Names names) {
+        return areWatched(session, names)
+                ? session.texts(MoveCode.withLoads(names.template()).render("move/move_loads#only_here"))
+                : List.of();
     }
 
     @Override
@@ -59,20 +80,19 @@ public record PostgresLoads(DatasetShard datasetShard, int link) implements Load
     /** For any link of the store. What an upgrade only presumes does not count. */
     public static boolean areKnownToBeUncarried(Session session, Names names) {
         return session.hasRelation(names.code() + ".loads_presumed")
-                && session.isTrue(template(names).render("move/move_loads#known_to_be_uncarried"));
+                && session.isTrue(MoveCode.withLoads(names.template()).render("move/move_loads#known_to_be_uncarried"));
+    }
+
+    private boolean areWatched(Session session) {
+        return areWatched(session, datasetShard.names());
     }
 
     /** Not under the functions of 0.5. */
-    private boolean areWatched(Session session) {
-        return session.hasRelation(datasetShard.names().code() + ".loads_carried");
+    private static boolean areWatched(Session session, Names names) {
+        return session.hasRelation(names.code() + ".loads_seen");
     }
 
     private SqlTemplate template() {
-        return template(datasetShard.names());
-    }
-
-    private static SqlTemplate template(Names names) {
-        SqlTemplate marks = UntriggeredWrites.withSides(names.template());
-        return marks.with("uncarried", marks.render("move/move_loads#uncarried"));
+        return MoveCode.withLoads(datasetShard.names().template());
     }
 }

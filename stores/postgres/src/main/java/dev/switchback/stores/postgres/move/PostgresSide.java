@@ -22,6 +22,7 @@ import dev.switchback.stores.api.SideLook;
 import dev.switchback.stores.api.Standing;
 import dev.switchback.stores.api.Tombstones;
 import dev.switchback.stores.api.Versions;
+import dev.switchback.stores.postgres.catalog.ExtensionRows;
 import dev.switchback.stores.postgres.catalog.Preparing;
 import dev.switchback.stores.postgres.catalog.WholeDatabase;
 import dev.switchback.stores.postgres.codegen.drift.Facts;
@@ -42,6 +43,7 @@ import dev.switchback.stores.postgres.shard.Regeneration;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -228,6 +230,16 @@ public record PostgresSide(
     @Override
     public void warmTraffic(int sessions) {
         datasetShard.server().warming().traffic(datasetShard.server(), datasetShard.names(), link, sessions);
+    }
+
+    @Override
+    public Map<String, String> uncarriedRows() {
+        if (!WholeDatabase.isHeldBy(move.layout())) {
+            return Map.of();
+        }
+        try (Session session = datasetShard.server().brief()) {
+            return ExtensionRows.ofReadableTables(session);
+        }
     }
 
     @Override

@@ -394,7 +394,10 @@ final class AlterationSurvey {
                                 .filter(each -> !isAnnexed.test(each.holder()))
                                 .toList(),
                         seen.gainedRules(),
-                        Facts.agreedKeys(session, names)));
+                        Facts.agreedKeys(session, names),
+                        request.move() == null
+                                || session.isTrue(
+                                        names.template().fill("SELECT bool_or(authority) FROM ${move}.fences"))));
     }
 
     private static boolean startsAlike(Column column) {

@@ -43,7 +43,8 @@ final class RedefinitionSurvey {
             boolean gainedColumns,
             List<Redefined> changes,
             List<Redefined> gainedRules,
-            Set<FactKey> agreed) {}
+            Set<FactKey> agreed,
+            boolean serves) {}
 
     /** {@code kept} has the old tables that the new layout has as they are. */
     RedefinitionSurvey(
@@ -159,9 +160,31 @@ final class RedefinitionSurvey {
             }
         } else if (inOldStore && change.key().isRule() && change.was() != null && change.now() != null) {
             rebuild(change);
+        } else if (takesRightsFromTheAuthority(change, inOldStore)) {
+            refuseLostRight(change, inOldStore);
         } else if (!isExcused(change)) {
             give(!inOldStore, change, statementFor(change, inOldStore));
         }
+    }
+
+    private boolean takesRightsFromTheAuthority(Redefined change, boolean inOldStore) {
+        return change.was() != null
+                && (change.kind().equals("owner") || (change.kind().equals("rights for") && change.now() == null))
+                && shardsOf(inOldStore).noneMatch(OnShard::serves)
+                && !hasLostItsHolder(change, inOldStore);
+    }
+
+    /** What a restore has left out looks like a REVOKE. Either guess could be wrong, by shutting the application out or letting a role back in. */
+    private void refuseLostRight(Redefined change, boolean inOldStore) {
+        String undoing = change.kind().equals("owner")
+                ? Objects.toString(change.make())
+                        .replace(" OWNER TO " + change.now() + ";", " OWNER TO " + change.was() + ";")
+                : change.was();
+        refusals.add(
+                "cannot_amend",
+                change.inWords() + " only in the " + (inOldStore ? "old" : "new") + " store, which does not serve",
+                "if a restore has left that out, run there as our role: " + undoing
+                        + " If it is meant, make the same change in the other store, and run amend again");
     }
 
     /** Which of an enum's values were renamed is told by their OIDs, whose order a dump does not keep. That is too little to relabel rows by. */
@@ -331,13 +354,14 @@ final class RedefinitionSurvey {
     }
 
     private boolean goesWithItsObject(Redefined gone, boolean fromOldStore) {
-        return gone.root() == null
-                && BELONGINGS.contains(gone.kind())
-                && shardsOf(fromOldStore)
-                        .flatMap(shard -> shard.changes().stream())
-                        .anyMatch(other -> other.holder().equals(gone.holder())
-                                && other.kind().equals("owner")
-                                && other.now() == null);
+        return gone.root() == null && BELONGINGS.contains(gone.kind()) && hasLostItsHolder(gone, fromOldStore);
+    }
+
+    private boolean hasLostItsHolder(Redefined gone, boolean fromOldStore) {
+        return shardsOf(fromOldStore)
+                .flatMap(shard -> shard.changes().stream())
+                .anyMatch(other ->
+                        other.holder().equals(gone.holder()) && other.kind().equals("owner") && other.now() == null);
     }
 
     private void give(boolean oldStore, Redefined change, @Nullable String make) {

@@ -45,6 +45,11 @@ public record KeptRows(Names names, Installed installed) {
                         "of_other_tables");
     }
 
+    /** Nothing tells which rows a load has written, so all of these tables' are kept. */
+    public String ofLoaded(List<String> tables) {
+        return tables.isEmpty() ? "" : save(template(tables), "of_loaded");
+    }
+
     /** For a step that drops the dataset's own schema. */
     public String ofRepairs() {
         return save(template(List.of()), "of_repairs");

@@ -9,6 +9,9 @@
 -- name: functions
 CREATE TYPE ${code}.addition AS (key ${code}.key, rows jsonb);
 
+-- The links whose stores have both carried all the values that the last amendment found. The next one empties it.
+CREATE TABLE ${code}.paid (link integer PRIMARY KEY);
+
 CREATE VIEW ${code}.added_columns AS
   SELECT relation, key, identity, matches, attname::text COLLATE "default" AS name, ${origin} AS origin
   FROM (VALUES ${knownColumns}) t(relation, key, identity, known, matches),

@@ -16,6 +16,12 @@ SELECT ${code}.require_reconciling(${link}, ${epoch})
 SELECT ${code}.parts_of(ROW(${keyOfK})::${code}.key) FROM unnest(${code}.keys_of(?::text[])) k
 WHERE NOT EXISTS (SELECT FROM ${code}.owed t WHERE ${versionMatches})
 
+-- name: note_paid
+INSERT INTO ${code}.paid SELECT ${link} WHERE ${code}.amendment() = ? AND NOT ${code}.owes() ON CONFLICT DO NOTHING RETURNING link
+
+-- name: is_paid
+SELECT EXISTS (SELECT FROM ${code}.paid WHERE link = ${link})
+
 -- name: save
 SELECT ${code}.save_rows(${code}.parts_of(ROW(${keyOfK})::${code}.key)) FROM unnest(${code}.keys_of(?::text[])) k
 WHERE ${code}.has_record(ROW(${keyOfK})::${code}.key)

@@ -152,6 +152,9 @@ DECLARE
   _was_open boolean;
 BEGIN
   _was_open := ${code}.lock_slices(_wait_ms, _link, _epochs);
+  IF _was_open AND NOT ${isOld} THEN
+    PERFORM ${code}.require_no_late_load(_link);
+  END IF;
   -- So that no handoff overtakes a value. The new store must seal what it sends, and has done that beforehand.
   IF _was_open AND ${code}.owes() THEN
     IF ${isOld} THEN

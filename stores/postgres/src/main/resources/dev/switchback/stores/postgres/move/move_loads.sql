@@ -8,6 +8,43 @@ CREATE TABLE ${code}.loads_carried (link integer PRIMARY KEY, mark text NOT NULL
 CREATE TABLE ${code}.loads_presumed (presumed boolean PRIMARY KEY);
 INSERT INTO ${code}.loads_presumed SELECT true WHERE ${wasUnwatched};
 
+-- The loads that were uncarried when an agent last looked, before it closed a link that was serving at this epoch.
+CREATE TABLE ${code}.loads_seen (link integer PRIMARY KEY, epoch bigint NOT NULL, mark text);
+
+-- In the transaction that closes the link. Its agent then comes again, and carries that one too.
+CREATE FUNCTION ${code}.require_no_late_load(_link integer) RETURNS void LANGUAGE plpgsql SET jit = off AS $switchback$
+DECLARE
+  _seen text;
+BEGIN
+  SELECT mark INTO _seen FROM ${code}.loads_seen
+  WHERE link = _link AND epoch = (SELECT max(epoch) FROM ${move}.fences WHERE link = _link AND authority);
+  IF NOT FOUND THEN
+    RETURN;
+  END IF;
+  -- In this order, and in a snapshot each, since one may commit in between.
+  PERFORM FROM (${openLoads}) o;
+  IF NOT FOUND THEN
+    PERFORM FROM (${uncarried}) u WHERE link = _link AND mark IS DISTINCT FROM _seen;
+  END IF;
+  IF FOUND THEN
+    RAISE SQLSTATE 'SB503' USING MESSAGE = 'a load with our triggers off has just begun';
+  END IF;
+END $switchback$;
+
+-- name: note_seen
+INSERT INTO ${code}.loads_seen
+SELECT link, max(epoch), (SELECT mark FROM (${uncarried}) u WHERE u.link = f.link) FROM ${move}.fences f WHERE link = ? AND authority GROUP BY link
+ON CONFLICT (link) DO UPDATE SET epoch = excluded.epoch, mark = excluded.mark RETURNING link
+
+-- name: owed
+SELECT mark, after FROM (${uncarried}) u JOIN ${code}.loads_seen USING (link, mark) WHERE link = ? AND epoch > ?
+
+-- name: only_here
+-- The tables of a store that has served, whose loads no rollback has carried.
+SELECT relation FROM (${loaded}) l JOIN ${code}.bypassed USING (relation)
+WHERE EXISTS (SELECT FROM (${uncarried}) u
+              WHERE link IN (SELECT link FROM ${code}.loads_seen UNION SELECT link FROM ${move}.fences WHERE authority))
+
 -- name: was_unwatched
 -- Until 0.6 a new store kept no marks, so one that is serving may have taken anything.
 EXISTS (SELECT FROM ${move}.fences WHERE authority) AND NOT EXISTS (SELECT FROM ${state}.trigger_marks)

@@ -139,7 +139,8 @@ END $switchback$;
 CREATE FUNCTION ${code}.refilling(_table regclass) RETURNS text[] LANGUAGE plpgsql STABLE AS $switchback$
 DECLARE
   _same text := coalesce((SELECT string_agg(format('t.%1$I = r.%1$I', attname), ' AND ') FROM pg_constraint
-                          JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey) WHERE conrelid = _table AND contype = 'p'
+                          JOIN pg_attribute ON attrelid = conrelid AND (attnum = ANY (conkey) OR attidentity = 'a' AND NOT attisdropped)
+                          WHERE conrelid = _table AND contype = 'p'
                             AND EXISTS (SELECT FROM pg_constraint WHERE _table IN (confrelid, pg_partition_root(confrelid)))), 'false');
   _settings text := (SELECT string_agg(format('%1$I = r.%1$I', attname), ', ') FROM pg_attribute
                      WHERE attrelid = _table AND attnum > 0 AND NOT attisdropped AND attgenerated = '' AND attidentity <> 'a');

@@ -47,6 +47,10 @@ BEGIN
         HINT = format('Make it directly in both stores. If each may have its own rows, declare so in both: '
                       'COMMENT ON TABLE %s IS ''switchback: stays''.', _table.id::regclass);
     END IF;
+    IF _mirrored AND ${isOld} AND ${code}.newcomer_name(_table.id) = ANY (${code}.member_names()) THEN
+      RAISE feature_not_supported USING HINT = 'Run rollback --all first, and start again afterwards.',
+        MESSAGE = format('switchback: another table has taken the name of the moving %s, so its writes would have one copy', _table.id::regclass);
+    END IF;
     CONTINUE WHEN NOT ${isOld} OR (pg_identify_object('pg_class'::regclass, _table.id, 0)).identity <> ALL (${code}.group_tables());
     IF _table.ours THEN
       PERFORM ${code}.keep_newcomer(_table.id, _table.altered);

@@ -105,5 +105,8 @@ SELECT c.oid::regclass, 'its table is in no layout',
             THEN 'true' ELSE format('t.xmin <> %L', y.xmin) END
 FROM unnest(${tables}) name JOIN pg_class c ON c.oid = to_regclass(name) AND NOT c.relispartition JOIN pg_type y ON y.oid = c.reltype
 
+-- name: of_loaded
+SELECT to_regclass(name), 'its table was written with our triggers off', 'true' FROM unnest(${tables}) name
+
 -- name: of_repairs
 SELECT to_regclass(${stateName} || '.repairs'), 'a repair or a readmit had saved it', 'true'

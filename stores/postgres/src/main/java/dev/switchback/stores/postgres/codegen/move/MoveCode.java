@@ -12,6 +12,7 @@ import dev.switchback.stores.postgres.codegen.blueprint.CommitCode;
 import dev.switchback.stores.postgres.codegen.blueprint.RecordForm;
 import dev.switchback.stores.postgres.codegen.blueprint.SessionPins;
 import dev.switchback.stores.postgres.codegen.capture.LatePosts;
+import dev.switchback.stores.postgres.codegen.capture.UntriggeredWrites;
 import dev.switchback.stores.postgres.codegen.record.LayoutCode;
 import dev.switchback.stores.postgres.codegen.record.PassCode;
 import dev.switchback.stores.postgres.codegen.record.RecordCode;
@@ -118,7 +119,8 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
                 new LateKeyCode(blueprint).functions(move),
                 Sql.lines(LateCheck.of(blueprint), check -> check.function(template())),
                 ranges(),
-                template()
+                withLoads(template())
+                        .with("openLoads", template().render("shard/way_back#open_loads"))
                         .with("wasUnwatched", template().render("move/move_loads#was_unwatched"))
                         .render("move/move_loads#functions"),
                 template()
@@ -130,6 +132,12 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
                         .with("liftCaps", Sql.literal(new Skips(blueprint.keys().names()).atContract()))
                         .render("move/move_copies#functions"),
                 template().with("hasRecordApi", !blueprint.isOfAGroup()).render("move/move_warming#functions"));
+    }
+
+    /** Adds the queries of move_loads.sql. */
+    public static SqlTemplate withLoads(SqlTemplate names) {
+        SqlTemplate marks = UntriggeredWrites.withSides(names);
+        return marks.with("uncarried", marks.render("move/move_loads#uncarried"));
     }
 
     private String outbox() {

@@ -1,0 +1,20 @@
+# A disk from before `amend` brought deleted rows back, in both stores
+Status: fixed. Found by an independent tester (a model), in `app-amend-forgets-new-tables-writes`.
+
+## How it showed
+A new table was filled, the old store backed up, a row deleted, and `amend` run. After a restore the row was back, and `verify` passed. So were the values of a column that had been dropped and added again.
+
+## Cause
+The restored disk takes the amendment again, and so owes the other store all that it finds. The comparison of an earlier disk passed over what is owed, since that may be the only copy.
+
+## Fix
+No round of verification begins while either store owes a value, so a round's beginning notes in both that the amendment has been carried. If the later disk has that note, what the earlier one owes gives way too.
+
+## Test
+`NewcomerTablesTest.aDeleteFromBeforeAmendDoesNotComeBack`.
+
+## Cost
+Four small queries as a round begins, in a move that has been amended.
+
+## What is left
+If the disk is lost while `amend` is still carrying, nothing tells a deleted row from one that had yet to be sent, and it comes back.
