@@ -31,3 +31,6 @@ A commit that draws from a new sequence makes one more look-up, and any commit i
 
 ## What failed on the way
 Filling the tables twice would undo a cascade among new tables, but not one into a member. Keeping a sequence's last value in one row would make its writers wait for each other, or fail at REPEATABLE READ. Neither was built.
+
+At first a sequence was raised only if its bound had come back. Another tester (a model) took the backup after the first draw, so the disk had the bound already, and ids repeated (`brk-restore-repeats-numbers-within-a-stride`).
+Any restart of the old server now raises it, which before `amend` leaves a gap of up to 1,000 steps.

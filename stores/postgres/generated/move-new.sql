@@ -1848,6 +1848,12 @@ CREATE FUNCTION switchbackfn_leave_requests.end_readmit(_link integer, _epoch bi
     AS $$
 BEGIN
   PERFORM "switchbackfn_leave_requests".require_valid(_link);
+  -- A disk may have a new sequence's bound, and not all that was drawn below it.
+  INSERT INTO "switchbackmv_leave_requests".newcomers_due
+  SELECT DISTINCT relation FROM "switchbackmv_leave_requests".newcomers
+  WHERE false AND (SELECT doubt AND readmit = _epoch AND reconciling FROM "switchbackmv_leave_requests".links WHERE link = _link)
+    AND columns = 'sequence' AND relation <> ALL (ARRAY['public.leave_requests_id_seq']::text[])
+  ON CONFLICT DO NOTHING;
   UPDATE "switchbackmv_leave_requests".links SET reconciling = false, doubt = false WHERE link = _link AND readmit = _epoch AND reconciling;
   IF FOUND THEN
     PERFORM "switchbackfn_leave_requests".advance_sequences(_given), "switchbackfn_leave_requests".note_sequences(_link, _peer), "switchbackfn_leave_requests".empty_slots(_link);

@@ -128,8 +128,9 @@ class NewcomerTablesTest {
     void aNewSequenceGivesNoNumberTwice() throws SQLException {
         commit(
                 "CREATE SEQUENCE numbers INCREMENT -2; CREATE TABLE job (id smallserial, number int DEFAULT nextval('numbers'))");
+        commit("INSERT INTO job (number) VALUES (0)");
         assertOutlastsTheDisk("INSERT INTO job SELECT FROM generate_series(1, 3); DELETE FROM job", "job");
-        assertThat(rig.old.texts("SELECT nextval('job_id_seq') > 3 AND nextval('numbers') < -5"))
+        assertThat(rig.old.texts("SELECT nextval('job_id_seq') > 4 AND nextval('numbers') < -5"))
                 .containsExactly("t");
 
         commit("ALTER TABLE job DROP number; DROP SEQUENCE numbers; CREATE TABLE \"Order\" (id serial PRIMARY KEY)");

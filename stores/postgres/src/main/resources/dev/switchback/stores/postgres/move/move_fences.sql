@@ -126,6 +126,12 @@ END $switchback$;
 CREATE FUNCTION ${code}.end_readmit(_link integer, _epoch bigint, _given bigint[], _peer bigint[]) RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
   PERFORM ${code}.require_valid(_link);
+  -- A disk may have a new sequence's bound, and not all that was drawn below it.
+  INSERT INTO ${move}.newcomers_due
+  SELECT DISTINCT relation FROM ${move}.newcomers
+  WHERE ${isOld} AND (SELECT doubt AND readmit = _epoch AND reconciling FROM ${move}.links WHERE link = _link)
+    AND columns = 'sequence' AND relation <> ALL (${sequences})
+  ON CONFLICT DO NOTHING;
   UPDATE ${move}.links SET reconciling = false, doubt = false WHERE link = _link AND readmit = _epoch AND reconciling;
   IF FOUND THEN
     PERFORM ${code}.advance_sequences(_given), ${code}.note_sequences(_link, _peer), ${code}.empty_slots(_link);
