@@ -9,6 +9,7 @@ import dev.switchback.protocol.spec.Plan;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -159,6 +160,26 @@ class ContractGateTest {
 
             assertThatThrownBy(() -> rig.old.write("INSERT INTO sales DEFAULT VALUES"))
                     .hasMessageContaining("reached maximum value");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aTriggerThatComputesTheTablesNameBlocksContractToo() throws SQLException {
+        try (Rig rig = new Rig(SCHEMA + ON_SALES.formatted("EXECUTE format('SELECT FROM %I', 'item' || 's')"), TABLES)
+                .adopt()
+                .migrate(TO_GOODS)) {
+            assertThat(rig.mirror().contractBlockers()).isNotEmpty();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void soDoesAReaderOfTheOldLayout() throws SQLException {
+        try (Rig rig = new Rig(SCHEMA, TABLES).adopt().migrate(TO_GOODS)) {
+            rig.database.write("TABLE items");
+
+            assertThat(rig.mirror().contractBlockers()).isNotEmpty();
         }
     }
 }

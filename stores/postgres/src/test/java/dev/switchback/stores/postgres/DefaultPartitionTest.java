@@ -1,13 +1,16 @@
 package dev.switchback.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation.Kind;
 import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One store gains a partition, and a row of its range lands in the other's default partition before the amendment. */
 class DefaultPartitionTest {
@@ -60,6 +63,25 @@ class DefaultPartitionTest {
 
             assertThatThrownBy(rig::amend).hasMessageContaining("cannot be carried");
             assertThat(next.texts("TABLE marks")).containsExactly("99");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aRowThatOthersReferToIsMovedOverToo() throws SQLException {
+        try (MoveRig rig = adopted()) {
+            rig.start(
+                            Json.MAPPER
+                                    .createObjectNode()
+                                    .put("create", "CREATE TABLE marks (id integer REFERENCES logs)"),
+                            1,
+                            null)
+                    .fill();
+            rig.old.alter(LATE + "; INSERT INTO logs VALUES (11)");
+            rig.awaitEntries(0);
+            rig.next.getFirst().alter("INSERT INTO marks VALUES (11)");
+
+            assertThatCode(rig::inspectAmendment).doesNotThrowAnyException();
         }
     }
 }

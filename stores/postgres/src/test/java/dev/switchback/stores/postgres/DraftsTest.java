@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -16,6 +17,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Drafts that find their own dataset, partition a table, or split columns out. */
 class DraftsTest {
@@ -270,6 +272,27 @@ class DraftsTest {
 
             assertThatThrownBy(() -> rig.database.write("INSERT INTO events VALUES (50, 1, now(), 'Uncoded')"))
                     .hasMessageContaining("not-null");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aKeysNewTypeGoesToANullableColumnToo() throws SQLException {
+        try (Rig rig = shop("people")) {
+            assertThat(rig.find("ALTER TABLE people ALTER id TYPE bigint").alter())
+                    .contains("ALTER TABLE events ALTER person TYPE bigint");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aPartitionedTablesColumnCanBeRetyped() throws SQLException {
+        String schema = """
+                CREATE TABLE logs (id int PRIMARY KEY, n int) PARTITION BY RANGE (id);
+                CREATE TABLE rest PARTITION OF logs DEFAULT""";
+        try (Rig rig = new Rig(schema, Json.MAPPER.readTree("{\"logs\": [\"id\"]}")).adopt()) {
+            assertThatCode(() -> rig.draft("ALTER TABLE logs ALTER n TYPE bigint"))
+                    .doesNotThrowAnyException();
         }
     }
 }

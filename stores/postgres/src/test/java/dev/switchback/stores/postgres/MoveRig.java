@@ -407,7 +407,7 @@ final class MoveRig implements AutoCloseable {
     }
 
     MoveRig cutOver() {
-        assertThat(faults()).isEmpty();
+        Rig.require(faults().isEmpty(), faults());
         return beginHandoff(false).awaitRoutes();
     }
 
@@ -848,7 +848,7 @@ final class MoveRig implements AutoCloseable {
     private void await(Predicate<ShardReport> holds) {
         long deadline = System.nanoTime() + PATIENCE.toNanos();
         do {
-            assertThat(deadline - System.nanoTime()).as("still %s", reports).isPositive();
+            Rig.require(deadline - System.nanoTime() > 0, reports);
             try {
                 reports = agent.nextReports().stream()
                         .sorted(Comparator.comparingInt(ShardReport::shard))

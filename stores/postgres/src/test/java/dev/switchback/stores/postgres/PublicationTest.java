@@ -4,6 +4,7 @@ import static dev.switchback.stores.postgres.CasesTest.ITEMS;
 import static dev.switchback.stores.postgres.CasesTest.NEW_ROWS;
 import static dev.switchback.stores.postgres.CasesTest.TO_GOODS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.switchback.protocol.Blocker;
@@ -19,6 +20,7 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Publications that take in tables which nobody has named. */
@@ -194,5 +196,18 @@ class PublicationTest {
 
     private static String statementsOf(Blocker refusal) {
         return refusal.next().substring(refusal.next().indexOf("BEGIN"));
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void updatesGoOnUnderOneWhoseColumnsLeaveOutTheNewTablesKey() throws Exception {
+        try (Rig rig = new Rig(ITEMS, TABLES).adopt()) {
+            rig.expand(plan(GOODS)).copy().verify();
+            rig.database.alterAsSuperuser("CREATE PUBLICATION codes FOR TABLE goods (code)");
+            rig.mirror();
+
+            assertThatCode(() -> rig.database.write("UPDATE items SET code = 'new' WHERE id = 1"))
+                    .doesNotThrowAnyException();
+        }
     }
 }

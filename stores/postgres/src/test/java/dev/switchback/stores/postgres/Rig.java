@@ -174,7 +174,8 @@ final class Rig implements AutoCloseable {
             size = nextChunk(size);
         }
         shard.mirror().finishRound();
-        assertThat(mirror().verifiedRound()).isEqualTo(round);
+        MirrorFacts verified = mirror();
+        require(verified.verifiedRound() == round, verified);
         return this;
     }
 
@@ -184,9 +185,11 @@ final class Rig implements AutoCloseable {
     }
 
     Rig cutOver() {
-        assertThat(mirror().faults()).isEmpty();
+        MirrorFacts before = mirror();
+        require(before.faults().isEmpty(), before);
         order(Stage.ACTIVE, MigrationOrders.Stage.MIRRORING, next);
-        assertThat(mirror().open()).isTrue();
+        MirrorFacts after = mirror();
+        require(after.open(), after);
         return afterSwap();
     }
 
@@ -448,6 +451,13 @@ final class Rig implements AutoCloseable {
                     .map(write ->
                             authority.write(List.of(write), rowWait).replies().getFirst())
                     .toList();
+        }
+    }
+
+    /** It is no assertion, which a test that is expected to fail would take for its bug. */
+    static void require(boolean reached, Object state) {
+        if (!reached) {
+            throw new IllegalStateException("the step got only as far as " + state);
         }
     }
 

@@ -3,9 +3,10 @@ package dev.switchback.stores.postgres.model;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
- * The tables and foreign keys that an amendment adds to a group's move. Each part extends the one of its name in the
+ * The tables, sequences and foreign keys that an amendment adds to a group's move. Each part extends the one of its name in the
  * {@link MoveSchema}.
  *
  * @param objects those that {@code create} makes
@@ -26,6 +27,12 @@ public record Annex(
 
     public List<String> tables() {
         return List.copyOf(wholeRows.keySet());
+    }
+
+    /** The tables and sequences that {@code create} makes. */
+    public List<String> relations() {
+        return Stream.concat(tables().stream(), sequences.stream().map(MoveSchema.Sequence::name))
+                .toList();
     }
 
     /** Whether it accounts for a change of this table or object. */

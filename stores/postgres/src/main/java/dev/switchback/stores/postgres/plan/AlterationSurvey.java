@@ -300,7 +300,7 @@ final class AlterationSurvey {
         Redefiner redefiner = Redefiner.of(names, alteration, oldStore);
         session.begin("");
         for (Annex annex : annexes) {
-            if (!oldStore && !annex.tables().stream().allMatch(session::hasRelation)) {
+            if (!oldStore && !annex.relations().stream().allMatch(session::hasRelation)) {
                 session.execute(annex.create());
             }
         }

@@ -20,6 +20,7 @@ import dev.switchback.stores.postgres.model.MoveSchema;
 import dev.switchback.stores.postgres.model.PlannedFact;
 import dev.switchback.stores.postgres.model.SchemaExport;
 import dev.switchback.stores.postgres.model.SequenceBlock;
+import dev.switchback.stores.postgres.model.SequenceState;
 import dev.switchback.stores.postgres.model.TriggerGuard;
 import dev.switchback.stores.postgres.move.PlannedDefinitions;
 import dev.switchback.stores.postgres.sql.Names;
@@ -61,7 +62,7 @@ final class AnnexPlanner {
         return List.copyOf(known.wholeRows().keySet());
     }
 
-    /** Empty if the group has gained no table and no foreign key. */
+    /** Empty if the group has gained no table, sequence or foreign key. */
     Optional<Annex> plan() {
         // First, so that a change which comes while the rest is read is taken for a later one.
         List<PlannedFact> facts = inOldStore(session -> PlannedDefinitions.read(session, names));
@@ -81,10 +82,14 @@ final class AnnexPlanner {
                         || (rule.kind() == Attachment.Kind.FOREIGN_KEY
                                 && planned.stream().noneMatch(each -> each.is(rule.relation(), rule.name()))))
                 .toList();
-        if (tables.isEmpty() && late.isEmpty()) {
+        List<SequenceState> sequences = origin.sequences().stream()
+                .filter(sequence -> !known.sequenceNames().contains(sequence.name()))
+                .filter(sequence -> !tables.isEmpty() || standsAlone(sequence))
+                .toList();
+        if (tables.isEmpty() && late.isEmpty() && sequences.isEmpty()) {
             return Optional.empty();
         }
-        List<SequenceBlock> blocks = blocksOrRefusal(origin, tables);
+        List<SequenceBlock> blocks = blocksOrRefusal(origin, tables, sequences);
         TriggerGuard triggers = new TriggerGuard(of(origin.triggers().triggers(), tables));
         String guard = triggers.guard();
         return Optional.of(inspector.onShard(move.store(), 0, (session, _) -> {
@@ -116,11 +121,19 @@ final class AnnexPlanner {
         }));
     }
 
-    private List<SequenceBlock> blocksOrRefusal(Origin origin, Map<String, String> tables) {
+    private boolean standsAlone(SequenceState sequence) {
+        return inOldStore(session -> session.isTrue(names.template()
+                .with("sequence", Sql.literal(sequence.name()))
+                .with("known", Sql.textArray(known.sequenceNames()))
+                .render("shard/annexes#stands_alone")));
+    }
+
+    private List<SequenceBlock> blocksOrRefusal(
+            Origin origin, Map<String, String> tables, List<SequenceState> sequences) {
         if (!inOldStore(session -> session.isTrue(names.template().render("shard/annexes#is_authority")))) {
             throw ProblemException.refused(
                     "cannot_amend",
-                    "a new table or foreign key is carried only while the old store serves",
+                    "a new table, sequence or foreign key is carried only while the old store serves",
                     "run rollback, then amend and cutover");
         }
         Refusals refusals = new Refusals();
@@ -145,8 +158,7 @@ final class AnnexPlanner {
                 origin.sortedKeys(),
                 refusals,
                 new Remarks());
-        List<SequenceBlock> blocks = origin.sequences().stream()
-                .filter(sequence -> !tables.isEmpty() && !known.sequenceNames().contains(sequence.name()))
+        List<SequenceBlock> blocks = sequences.stream()
                 .flatMap(sequence -> SequenceBlock.above(List.of(sequence), 1, null, refusals).stream())
                 .toList();
         refusals.throwIfAny();

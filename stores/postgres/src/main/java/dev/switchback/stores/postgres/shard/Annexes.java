@@ -13,28 +13,45 @@ import dev.switchback.stores.postgres.model.Annex;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.model.MoveSchema;
+import dev.switchback.stores.postgres.model.Moving;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Sql;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A server's part in the {@link Annex}es of a group's move. For any other dataset all of this is empty. */
+/**
+ * A server's part in the {@link Annex}es of a group's move. For any other dataset all of this is empty.
+ *
+ * @param due those whose tables or sequences its functions have yet to know
+ */
 record Annexes(
         DatasetShard datasetShard,
         Installed installed,
-        @Nullable Move move) {
+        @Nullable Move move,
+        List<Annex> due) {
     private static final String TEMPLATES = "shard/annexes#";
+
+    static Annexes read(Session session, DatasetShard datasetShard, Installed installed, @Nullable Move move) {
+        List<Annex> all = Alteration.of(move == null ? null : move.amendment()).annexes();
+        List<String> known = all.isEmpty()
+                ? List.of()
+                : Moving.read(session, datasetShard.names())
+                        .map(moving -> moving.transplant().withSequences(installed.tables()))
+                        .orElse(installed.tables());
+        // The sequences of one that has tables come with those.
+        return new Annexes(
+                datasetShard,
+                installed,
+                move,
+                all.stream()
+                        .filter(annex ->
+                                !known.containsAll(annex.tables().isEmpty() ? annex.relations() : annex.tables()))
+                        .toList());
+    }
 
     private Alteration alteration() {
         return Alteration.of(move == null ? null : move.amendment());
-    }
-
-    /** Those whose tables its functions have yet to know. */
-    private List<Annex> due() {
-        return alteration().annexes().stream()
-                .filter(annex -> !installed.tables().containsAll(annex.tables()))
-                .toList();
     }
 
     List<String> tables() {
@@ -56,7 +73,7 @@ record Annexes(
         for (Annex annex : due()) {
             datasetShard.step(List.of(), DatasetShard.LockMode.WRITERS, session -> {
                 if (datasetShard.beginFrom(installed, session, "REPEATABLE READ")
-                        && !session.hasRelation(annex.tables().getFirst())) {
+                        && !session.hasRelation(annex.relations().getFirst())) {
                     CatalogChange made = CatalogChange.of(session, "the group's new tables", "", annex.create());
                     session.commit(noting(datasetShard.names(), made.objects()));
                 }

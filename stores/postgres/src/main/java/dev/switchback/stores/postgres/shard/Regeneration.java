@@ -88,7 +88,7 @@ public record Regeneration(
                     || !(amends(stamp) || stamp.isOfEarlierRelease() || isRespelled(session))) {
                 return Optional.empty();
             }
-            new Annexes(datasetShard, installed, move).create();
+            Annexes.read(session, datasetShard, installed, move).create();
             missing = missingColumns(session);
             restarted = move == null
                     ? !installed.admitted()
@@ -129,7 +129,7 @@ public record Regeneration(
 
     /** Commits the session's transaction, unless the functions have to wait. */
     void swap(Session session, Installed installed, boolean amending, LockAttempt attempt) {
-        Annexes annexes = new Annexes(datasetShard, installed, move);
+        Annexes annexes = Annexes.read(session, datasetShard, installed, move);
         List<String> tables = Stream.concat(installed.tables().stream(), annexes.tables().stream())
                 .toList();
         // It keeps out every ALTER and no writer, so the seal covers no change that was not looked at.
@@ -211,7 +211,8 @@ public record Regeneration(
     }
 
     private Changes.Found changes(Session session, Installed installed) {
-        return new Annexes(datasetShard, installed, move).others(new Changes(session, datasetShard.names()).found());
+        return Annexes.read(session, datasetShard, installed, move)
+                .others(new Changes(session, datasetShard.names()).found());
     }
 
     public Blueprint blueprint(Session session, Installed installed) {

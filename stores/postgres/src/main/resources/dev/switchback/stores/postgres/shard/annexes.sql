@@ -3,6 +3,11 @@
 -- name: is_authority
 SELECT bool_and(authority) FROM ${move}.fences
 
+-- name: stands_alone
+-- A column's own sequence cannot be made before it. If a known one has gone, this may be it under another name, with its block taken already.
+SELECT NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid) = ('pg_class'::regclass, to_regclass(${sequence})) AND deptype IN ('a', 'i'))
+  AND NOT EXISTS (SELECT FROM unnest(${known}) name WHERE to_regclass(name) IS NULL)
+
 -- name: unless_there
 BEGIN ${statement} EXCEPTION WHEN duplicate_object OR duplicate_schema THEN NULL; END
 
