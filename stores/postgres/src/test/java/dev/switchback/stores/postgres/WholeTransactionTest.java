@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Json;
+import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.data.Operation.Kind;
 import dev.switchback.stores.api.Authority;
@@ -189,21 +190,25 @@ class WholeTransactionTest {
     void aTriggerThatStaysSeesEachOfManyWritesToOneRecord() throws SQLException {
         cutOver(HISTORY);
 
-        List<CompletableFuture<String>> acknowledged = IntStream.rangeClosed(1, 20)
-                .mapToObj(balance -> CompletableFuture.supplyAsync(
-                        () -> rig.send(Kind.PATCH, "1", "{\"balance\": " + balance + "}")
-                                        .toString()
-                                        .startsWith("Served")
-                                ? String.valueOf(balance)
-                                : null,
-                        Thread::startVirtualThread))
-                .toList();
+        List<String> balances =
+                IntStream.rangeClosed(1, 20).mapToObj(String::valueOf).toList();
 
-        List<String> balances = acknowledged.stream()
-                .map(CompletableFuture::join)
-                .filter(each -> each != null)
-                .toList();
-        assertThat(rig.old.texts("SELECT balance FROM history")).isNotEmpty().containsAll(balances);
+        balances.stream()
+                .map(balance -> CompletableFuture.runAsync(() -> patchUntilServed(balance), Thread::startVirtualThread))
+                .toList()
+                .forEach(CompletableFuture::join);
+
+        assertThat(rig.old.texts("SELECT balance FROM history")).containsExactlyInAnyOrderElementsOf(balances);
+    }
+
+    /** One that has waited too long for its turn is told that it had no effect, so it must not be in the history twice. */
+    private void patchUntilServed(String balance) {
+        DataReply reply;
+        do {
+            reply = rig.send(Kind.PATCH, "1", "{\"balance\": " + balance + "}");
+        } while (reply instanceof DataReply.Failed(var problem)
+                && problem.code().equals("shard_busy"));
+        Rig.served(reply);
     }
 
     @Test
