@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WaitingTest extends CliFixture {
     private static final String LINE =
@@ -222,5 +223,13 @@ class WaitingTest extends CliFixture {
                 "orders", "main", DatasetOrders.Stage.ACTIVE, "original", new Epoch(1), 2, busy, List.of(blockers));
         return new ClusterStatus(
                 "controller-0", List.of(orders), List.of(), List.of(), List.of(), List.of(), List.of());
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aCommittedStartThatMeetsABlockerDoesNotExitAsARefusal() {
+        controller.on(STATUS, busy(Phase.BACKFILL), atRest(Phase.VERIFY, "misfits"));
+
+        assertThat(run("start plan.yaml --wait").exitCode()).isNotEqualTo(3);
     }
 }

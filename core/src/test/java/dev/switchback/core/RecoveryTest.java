@@ -11,6 +11,7 @@ import dev.switchback.core.cluster.Addresses;
 import dev.switchback.core.cluster.Roll;
 import dev.switchback.core.decision.Input;
 import dev.switchback.core.decision.LostEpochs;
+import dev.switchback.core.decision.Outcome;
 import dev.switchback.core.decision.Views;
 import dev.switchback.core.migration.Recovery;
 import dev.switchback.core.query.Next;
@@ -27,6 +28,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The controllers go back to an earlier state, and the stores do not. */
 class RecoveryTest {
@@ -311,5 +313,44 @@ class RecoveryTest {
         assertThat(world.rules.state.search().indexes()).isEmpty();
         assertThat(world.rules.settle().run(Scenario.RELEASE).settle().state.datasets())
                 .isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aDatasetWithAnUnknownSplitThatIsCutOverIsFencedAgain() {
+        Scenario scenario = Scenario.adopted();
+        State backup = scenario.state;
+        Epoch lost = scenario.run(Scenario.START)
+                .settle()
+                .run(CUTOVER)
+                .settle()
+                .status()
+                .epoch();
+
+        restore(scenario, backup).settle();
+
+        assertThat(scenario.state.dataset(DATASET).epoch()).isGreaterThan(lost);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aRollbackIsTakenWhileOneServerIsSilent() {
+        Scenario scenario = Scenario.verified().run(CUTOVER).settle();
+
+        restore(scenario, scenario.state).report(0).report(1);
+
+        assertThat(scenario.send(scenario.request(ROLLBACK))).isInstanceOf(Outcome.Accepted.class);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aLostReaddressStandsThoughNoAgentRemembersIt() {
+        Scenario scenario = Scenario.adopted();
+        State backup = scenario.state;
+        scenario.run(new Command.Readdress("main-0", "postgresql://lost/db")).settle();
+
+        restore(scenario, backup).settle();
+
+        assertThat(scenario.orders().store().shards()).startsWith("postgresql://lost/db");
     }
 }

@@ -169,7 +169,7 @@ final class Scenario {
         if (outcome instanceof Outcome.Accepted(CommandReply reply)) {
             return reply;
         }
-        throw new AssertionError(command + " was not accepted: " + outcome);
+        throw new IllegalStateException(command + " was not accepted: " + outcome);
     }
 
     Scenario run(Command command) {

@@ -24,6 +24,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What becomes of a token's secrets, and who may approve. */
 class TokensTest {
@@ -156,5 +157,17 @@ class TokensTest {
                 .filter(secret ->
                         Stream.ofNullable(keyring.find(secret)).anyMatch(token -> token.has(Role.APPLICATION)))
                 .toList();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aRevokedTokenStaysSoBeforeAnyRouterHasReachedRestoredControllers() {
+        Scenario world = new Scenario().run(add("shop", Role.APPLICATION));
+        State backup = world.state;
+        world.pass(HOUR).run(new Command.RevokeToken("shop"));
+
+        world.state = Recovery.begin(backup, "ann", "restore", "", world.now);
+
+        assertThat(accepted(world)).isEmpty();
     }
 }

@@ -1,10 +1,13 @@
 package dev.switchback.stores.postgres;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.switchback.protocol.Json;
+import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.spec.Plan;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
@@ -88,6 +91,63 @@ class AsWithNoMigrationTest {
             rig.migrate(rig.draft("ALTER TABLE items ALTER price TYPE numeric(10, 2)"));
 
             assertThatCode(() -> rig.database.write(execute)).doesNotThrowAnyException();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aSnapshotFromBeforeAMovesStartCanWrite() throws SQLException {
+        try (MoveRig rig = new MoveRig(SCHEMA, TABLES)) {
+            rig.old.write("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+            rig.start();
+
+            assertThatCode(() -> rig.old.write("UPDATE items SET code = 'b'; COMMIT"))
+                    .doesNotThrowAnyException();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aDeferredTriggerWaitsForTheOneThatSetItOff() throws SQLException {
+        try (Rig rig = new Rig(SCHEMA + """
+                ; CREATE TABLE steps (place int GENERATED ALWAYS AS IDENTITY, name text);
+                CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE step text;
+                BEGIN FOREACH step IN ARRAY TG_ARGV LOOP INSERT INTO steps (name) VALUES (step); END LOOP; RETURN NULL; END $$;
+                CREATE CONSTRAINT TRIGGER first AFTER UPDATE ON items INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION note('begun', 'ended');
+                CREATE CONSTRAINT TRIGGER second AFTER INSERT ON steps INITIALLY DEFERRED
+                  FOR EACH ROW WHEN (NEW.name = 'begun') EXECUTE FUNCTION note('followed')""", TABLES).adopt()) {
+            rig.group(rig.operation(Operation.Kind.PATCH, List.of("1"), "{\"code\": \"b\"}"));
+
+            assertThat(rig.database.texts("SELECT name FROM steps ORDER BY place"))
+                    .containsExactly("begun", "ended", "followed");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aMovesIdsGoOnWhereTheyWere() throws SQLException {
+        try (MoveRig rig = new MoveRig(SCHEMA, TABLES).start().fill().cutOver()) {
+            assertThat(rig.next.getFirst().texts("SELECT nextval('items_id_seq')"))
+                    .containsExactly("2");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aTriggerOfTheNewStoreAloneSeesEachTransactionApart() throws SQLException {
+        try (MoveRig rig = new MoveRig(SCHEMA, TABLES)) {
+            rig.start(Json.MAPPER.createObjectNode().put("create", """
+                    CREATE TABLE seen (transaction xid8);
+                    CREATE FUNCTION see() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO public.seen VALUES (pg_current_xact_id()); RETURN NULL; END';
+                    CREATE TRIGGER see AFTER INSERT ON items FOR EACH ROW WHEN (NEW.id > 1) EXECUTE FUNCTION see()"""), 1, null)
+                    .fill()
+                    .stopAgent();
+            rig.old.write("INSERT INTO items (code) VALUES ('b')");
+            rig.old.write("INSERT INTO items (code) VALUES ('c')");
+            rig.startAgent().awaitEntries(0);
+
+            assertThat(rig.next.getFirst().texts("SELECT count(DISTINCT transaction) FROM seen"))
+                    .containsExactly("2");
         }
     }
 

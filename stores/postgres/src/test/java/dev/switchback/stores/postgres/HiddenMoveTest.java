@@ -1,13 +1,16 @@
 package dev.switchback.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.stores.postgres.sql.Names;
 import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** A row that moves to another partition while our setting is cleared has changed its key, and has not been deleted. */
@@ -85,5 +88,18 @@ class HiddenMoveTest {
                 INSERT INTO %1$s VALUES (5);
                 DELETE FROM %1$s /* merge */ WHERE id = 5;
                 INSERT INTO %1$s VALUES (4) ON CONFLICT (id) DO UPDATE SET id = 4 /* merge */""".formatted(table);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aMergeThatReallyDeletesOneRowAndInsertsAnotherIsTaken() throws SQLException {
+        try (Rig rig = new Rig(SCHEMA, TABLES).adopt()) {
+            rig.migrate(Fixtures.plan(Json.MAPPER.readTree("""
+                    {"create": "%s", "record": "TABLE goods", "tables": {"goods": {"record_key": ["id"]}}}""".formatted(partitioned("goods")))));
+
+            assertThatCode(() -> rig.database.write("""
+                    MERGE INTO goods USING (VALUES (3), (4)) v(i) ON id = i
+                    WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT VALUES (i)""")).doesNotThrowAnyException();
+        }
     }
 }

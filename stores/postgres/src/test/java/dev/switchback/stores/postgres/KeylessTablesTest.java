@@ -1,13 +1,16 @@
 package dev.switchback.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.switchback.protocol.data.DataReply;
 import dev.switchback.stores.postgres.sql.Names;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A group's table that has no key behaves as on a plain server. */
 class KeylessTablesTest {
@@ -131,6 +134,31 @@ class KeylessTablesTest {
 
             assertThat(rig.old.texts("SELECT relname FROM pg_class WHERE relname ~ 'switchback'"))
                     .isEmpty();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void severalRowsThatATriggerWatchesCanBeUpdatedAtOnce() throws SQLException {
+        try (MoveRig rig = MoveRig.ofGroup(VISITS + """
+                INSERT INTO visits VALUES ('a'), ('b');
+                CREATE TABLE audit (page text);
+                CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO audit VALUES (NEW.page); RETURN NULL; END';
+                CREATE TRIGGER note AFTER UPDATE ON visits FOR EACH ROW EXECUTE FUNCTION note()""", "visits")) {
+            assertThat(rig.start().fill().cutOver().wrapped("UPDATE visits SET page = upper(page)"))
+                    .isInstanceOf(DataReply.Served.class);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void equalRowsCanBeInsertedAtRepeatableRead() throws SQLException {
+        String insert = "INSERT INTO visits VALUES ('a');";
+        try (MoveRig rig = MoveRig.ofGroup(VISITS).start().fill()) {
+            rig.old.write("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE visits");
+            rig.old.alter(insert);
+
+            assertThatCode(() -> rig.old.write(insert + "COMMIT")).doesNotThrowAnyException();
         }
     }
 }

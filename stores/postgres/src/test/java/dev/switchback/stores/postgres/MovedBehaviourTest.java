@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Defaults and triggers that could do something else in a move's new store, though they are copied exactly. */
@@ -266,5 +267,30 @@ class MovedBehaviourTest {
                         "schema",
                         "CREATE SEQUENCE counter; CREATE TABLE things (id integer PRIMARY KEY, code text, number numeric(9));")
                 .put("setup", setup + ";");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aCutByLeftIsRefused() throws SQLException {
+        assertCutIsRefused("left(id::text, 6)");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void soIsAComputedWidth() throws SQLException {
+        assertCutIsRefused("lpad(id::text, length('000000'), '0')");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void soIsACutByArithmetic() throws SQLException {
+        assertCutIsRefused("id & 1048575");
+    }
+
+    private static void assertCutIsRefused(String number) throws SQLException {
+        try (PlanningRig rig =
+                rig(NUMBERED + "CREATE VIEW labels AS SELECT %s AS label FROM things".formatted(number))) {
+            assertThatThrownBy(rig::plan).hasMessageContaining("public.counter MAXVALUE");
+        }
     }
 }
