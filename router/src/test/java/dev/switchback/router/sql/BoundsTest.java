@@ -227,22 +227,33 @@ class BoundsTest extends PortFixture {
         assertThat(store.ids()).containsExactly("1", "2");
     }
 
+    /**
+     * The request must be over while its reply is still queued. Rows or an error stop the port reading its server, which may
+     * not have answered the commit yet. Notifications are kept until the request ends.
+     */
     @Test
     void andSendsAllOfAReplyThatIsReadSlowly() throws Exception {
         router.capacityBytes = 256 << 20;
+        int payloadBytes = 7000;
+        int notifications = LARGE_BYTES / payloadBytes;
+        store.turn("OLD");
         try (RawClient slow = client();
                 RawClient idle = client()) {
+            slow.ask("LISTEN news");
             slow.setReading(false);
-            slow.send(query(
-                    "DO $$ BEGIN PERFORM pg_advisory_lock(5); RAISE '%', repeat('x', " + LARGE_BYTES + "); END $$"));
-            await(() -> !store.texts("SELECT pid FROM pg_locks JOIN pg_stat_activity USING (pid)"
-                            + " WHERE datname = current_database() AND locktype = 'advisory' AND state = 'idle'")
-                    .isEmpty());
+            router.hold("settle");
+            slow.send(query("""
+                    DO $$ BEGIN
+                      INSERT INTO notes VALUES (1);
+                      PERFORM pg_notify('news', rpad(n::text, %d)) FROM generate_series(1, %d) n;
+                    END $$""".formatted(payloadBytes, notifications)));
+            router.awaitHeld("settle").complete(true);
             port.stop();
             idle.read();
             slow.setReading(true);
 
-            assertThat(slow.read()).isEqualTo("E:P0001 Z:I");
+            assertThat(slow.read()).isEqualTo("C:DO " + "A ".repeat(notifications) + "Z:I");
+            assertThat(slow.read()).isEqualTo("E:57P01 closed");
         }
     }
 
