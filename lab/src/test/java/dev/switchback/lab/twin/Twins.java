@@ -21,6 +21,7 @@ public final class Twins {
     private final String schema;
     private final List<String> story = new ArrayList<>();
     private int successes;
+    private String lastRows = "";
 
     private record Reply(String compared, String message) {}
 
@@ -62,6 +63,7 @@ public final class Twins {
     public void expectSameRows(String layout, Rows held, Rows ofPlain) {
         Reply wanted = reply(ofPlain.session(), ofPlain.query());
         assertThat(wanted.message()).isEmpty();
+        lastRows = wanted.compared();
         assertThat(reply(held.session(), held.query()))
                 .as(() -> told("the rows of " + layout))
                 .isEqualTo(wanted);
@@ -76,7 +78,7 @@ public final class Twins {
         List<String> last = story.subList(Math.max(0, story.size() - LINES_SHOWN), story.size());
         List<String> steps =
                 story.stream().filter(line -> line.startsWith("--")).toList();
-        return String.join("\n", schema, "steps: " + steps, "...", String.join("\n", last), subject);
+        return String.join("\n", schema, "steps: " + steps, "the plain rows: " + lastRows, "...", String.join("\n", last), subject);
     }
 
     private static Reply reply(Connection session, String sql) {
