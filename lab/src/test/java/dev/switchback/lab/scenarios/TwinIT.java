@@ -157,15 +157,18 @@ class TwinIT extends PortScenario {
     /** The first four of "Where a migration differs from a plain database", in docs/sql-port.md. The other two are never drawn. */
     private BiPredicate<String, String> refusalsOf(List<String> transaction, boolean spansAHandoff) {
         boolean hasOneSnapshot = transaction.getFirst().contains("ISOLATION");
-        return (statement, state) -> {
-            boolean truncates = state.equals("0A000") && statement.startsWith("TRUNCATE");
-            boolean defines = state.equals("0A000") && statement.matches("(ALTER|CREATE) .*");
+        return (statement, error) -> {
+            boolean truncates = error.startsWith("0A000") && statement.startsWith("TRUNCATE");
+            boolean defines = error.startsWith("0A000") && statement.matches("(ALTER|CREATE) .*");
+            // Only the trigger on a write to the replaced table reads the fence.
+            boolean missesTheFence = error.startsWith("40001") && error.contains("fences WHERE slice");
             return hasTwoLayouts
                     && switch (kind) {
-                        case GROUP, DATASET -> (defines && isCutOver) || (truncates && hasOneSnapshot);
+                        case GROUP -> (defines && isCutOver) || (truncates && hasOneSnapshot);
+                        case DATASET -> defines && isCutOver;
                         case SWAP ->
                             (truncates && statement.contains(replaced))
-                                    || (state.equals("40001") && hasOneSnapshot && spansAHandoff);
+                                    || (missesTheFence && hasOneSnapshot && spansAHandoff);
                     };
         };
     }

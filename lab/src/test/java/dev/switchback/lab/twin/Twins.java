@@ -38,14 +38,14 @@ public final class Twins {
     /**
      * Sends a transaction, or a part of one, to both.
      *
-     * @param mayRefuse is asked of a statement that has failed on the port, and of its SQLSTATE
+     * @param mayRefuse is asked of a statement that has failed on the port, and of its SQLSTATE followed by its message
      */
     public void run(List<String> statements, BiPredicate<String, String> mayRefuse) {
         for (String statement : statements) {
             Reply got = reply(port, statement);
             story.add(statement + "; -- " + got.compared() + " " + got.message());
             if (got.compared().startsWith(ERROR)
-                    && mayRefuse.test(statement, got.compared().substring(ERROR.length()))) {
+                    && mayRefuse.test(statement, got.compared().substring(ERROR.length()) + got.message())) {
                 reply(plain, statement.equals("COMMIT") ? "ROLLBACK" : "SELECT 1 / 0");
                 continue;
             }
@@ -78,7 +78,14 @@ public final class Twins {
         List<String> last = story.subList(Math.max(0, story.size() - LINES_SHOWN), story.size());
         List<String> steps =
                 story.stream().filter(line -> line.startsWith("--")).toList();
-        return String.join("\n", schema, "steps: " + steps, "the plain rows: " + lastRows, "...", String.join("\n", last), subject);
+        return String.join(
+                "\n",
+                schema,
+                "steps: " + steps,
+                "the plain rows: " + lastRows,
+                "...",
+                String.join("\n", last),
+                subject);
     }
 
     private static Reply reply(Connection session, String sql) {

@@ -58,7 +58,7 @@ BEGIN
   FOREACH _item IN ARRAY _items LOOP
     IF _item.unfit THEN
       RAISE check_violation USING MESSAGE = CASE WHEN _item.record::text IS NULL
-        THEN 'it has a value that a type of this store reads as another, or lacks, which amend may give it'
+        THEN 'it has rows and no root row, or a value that a type of this store reads as another, or lacks, which amend may give it'
         ELSE 'its rows hold something that the record cannot tell exactly' END;
     END IF;
   END LOOP;
