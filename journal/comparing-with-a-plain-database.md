@@ -7,16 +7,30 @@ Testers found most wrong answers by running the same SQL on a plain server, and 
 `TwinIT` has one session, so that a plain server decides every reply. It therefore finds no race between sessions. Rows are sorted before they are compared.
 A dataset's move draws no sequence, since those jump.
 
-## The runs
-Thirty seeds have run, once each, on PostgreSQL 15, before any of the fixes below. Twenty passed. No reply and no row differed, but eight of the others stopped early.
+[The manual](../docs/sql-port.md#where-a-migration-differs-from-a-plain-database) lists the differences that it allows. The fourth came from seed 104: an earlier snapshot cannot see a swap's new fence, so the write is refused.
 
-| Seeds | What failed | Now |
+## The runs
+Each seed ran once. One takes 20 to 35 s, and three fleets on six shared cores gave one every 11 to 18 s.
+
+| Seeds | PostgreSQL | Passed | What failed |
+|---|---|---|---|
+| 0 to 29 | 15 | 20 | [`amend` after cutover](bugs/partitioned-key-taken-for-new.md), [a view as a writer](bugs/moving-view-named-as-writer.md), [a key left `NOT VALID`](bugs/dataset-key-stays-not-valid.md), [a void verdict](bugs/amend-leaves-void-verdict.md), [a deferred rule](bugs/swap-refuses-deferred-unique-rule.md) |
+| 100 to 135 | 15 | 20 | Three of those, [a partitioned index](bugs/amend-refuses-partitioned-index.md), and seed 104 |
+| 100 to 144, with those mended | 15 | 45 | |
+| 1000 to 1152 | 15 | 148 | Four had [a `TRUNCATE` under a cutover](bugs/truncate-declines-cutover.md), after which [ids jumped](bugs/declined-cutover-jumps-ids.md). They pass now. Seed 1114 [still fails](bugs/rows-without-root-refused.md). |
+| 1153 to 1200, with those mended | 15 | 48 | |
+| 2000 to 2020 | 18 | 21 | |
+
+## With a fix taken out
+
+| The fix | Seeds that failed | How |
 |---|---|---|
-| 6, 21, 24 | `amend` was refused after cutover. | [Fixed](bugs/partitioned-key-taken-for-new.md) |
-| 3, 9, 12 | With `group: all`, `start` names a view with an `INSTEAD OF` trigger as a writer that stays. | Open. `direct_writers.sql` takes only tables for moving. |
-| 13, 19 | A key between a dataset's records is `NOT VALID` after contract. | Open. Only a group's design lists its keys for validation (`Finishing`). |
-| 18 | `amend` had nothing to amend, and exited 3. A `TRUNCATE` had voided the verdict. | Open |
-| 23 | A swap is refused for a unique rule that is `INITIALLY DEFERRED`. | The refusal is meant, and the test still draws it. |
+| The new store has the real foreign keys | 1002, 1005, 1008 and 1011, of those four | A statement passed where the plain one got `23503`. |
+| A lone new shard keeps its sequences' `START` | The same four | An id was 536870921 for 1, or the last schema differed. |
+| A rollback takes a `setval` along | 1005, of the same four | An id was 268435473 for 12. |
+| `amend` knows a partitioned table's key | 6 and 21, of those two | `amend` was refused. |
+| A `TRUNCATE` keeps the verdict | None: 1131 passed | The test does not ask whether a cutover was declined. |
+| `count_up` does not call `nextval` | None: 1002 and 1005 passed | Not traced. |
 
 ## Not done
-No seed has run on PostgreSQL 18, and nobody has shown that the test fails when an earlier fix is taken out.
+No 200 seeds have run on one commit.
