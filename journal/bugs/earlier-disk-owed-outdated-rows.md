@@ -1,5 +1,5 @@
 # A disk from before `amend` brought deleted rows back, in both stores
-Status: fixed. Found by an independent tester (a model), in `app-amend-forgets-new-tables-writes`.
+Status: partly fixed. Found by an independent tester (a model), in `app-amend-forgets-new-tables-writes`.
 
 ## How it showed
 A new table was filled, the old store backed up, a row deleted, and `amend` run. After a restore the row was back, and `verify` passed. So were the values of a column that had been dropped and added again.
@@ -18,3 +18,5 @@ Four small queries as a round begins, in a move that has been amended.
 
 ## What is left
 If the disk is lost while `amend` is still carrying, nothing tells a deleted row from one that had yet to be sent, and it comes back.
+
+`app-remade-column-gets-dropped-values` still fails. Unlike the test it writes nothing after its backup, so probably no mark shows that disk to be the earlier one. That was not traced.
