@@ -25,7 +25,7 @@ record TableChange(Kind kind, String statement, String probe) {
                                 .formatted(table.name(), table.textColumn(), number),
                         """
                         SELECT count(*) FROM pg_attrdef
-                        WHERE adrelid = '%s'::regclass AND pg_get_expr(adbin, adrelid) = '''default %d''::text'""".formatted(table.name(), number));
+                        WHERE adrelid = '%s'::regclass AND pg_get_expr(adbin, adrelid) ~ '^''default %d''::(text|character varying)$'""".formatted(table.name(), number));
             case INDEX ->
                 new TableChange(
                         kind,
