@@ -261,6 +261,22 @@ class DraftsTest {
     }
 
     @Test
+    void aCheckThatIsNotEnforcedGoesWithTheName() throws SQLException {
+        try (Rig rig = shop("events")) {
+            assumeTrue(rig.database.hasRelease(18));
+            rig.database.alter("ALTER TABLE events ADD CONSTRAINT early CHECK (id < 0) NOT ENFORCED");
+            rig.adopt().migrate(rig.draft("ALTER TABLE events ALTER id TYPE bigint"));
+            rig.database.alter("ALTER TABLE events ADD CONSTRAINT late CHECK (id < 0) NOT ENFORCED");
+            String unenforced =
+                    "SELECT conname FROM pg_constraint WHERE conrelid = 'events'::regclass AND NOT conenforced ORDER BY 1";
+
+            assertThat(rig.rollBack().database.texts(unenforced)).containsExactly("early", "late");
+            assertThat(rig.verify().cutOver().verify().contract().database.texts(unenforced))
+                    .containsExactly("early", "late");
+        }
+    }
+
+    @Test
     void anUnprovenNotNullOutlastsContract() throws SQLException {
         try (Rig rig = shop("events")) {
             assumeTrue(rig.database.hasRelease(18));

@@ -33,9 +33,9 @@ public record Replacement(String table, String staged, List<Part> parts, List<St
 
     /** A column, default, constraint or index. An {@code arbiter} is one that ON CONFLICT can name. */
     public record Part(String label, String definition, boolean arbiter) {
-        /** A rule that is NOT VALID takes no scan. */
+        /** A rule that is NOT VALID or NOT ENFORCED takes no scan. */
         public boolean canBeAddedAtContract() {
-            return definition.endsWith(" NOT VALID");
+            return definition.endsWith(" NOT VALID") || definition.endsWith(" NOT ENFORCED");
         }
     }
 

@@ -1,7 +1,7 @@
 -- What the old tables must be given before they get their names back.
 
 -- name: uncarried_definitions
--- By content: a rule that has changed under its name is one of these. A foreign key or a NOT VALID check goes with
+-- By content: a rule that has changed under its name is one of these. A foreign key or an unproved check goes with
 -- the name, and so is carried by the swap itself.
 WITH pair AS (SELECT r ->> 'table' AS holder, r ->> 'staged' AS waiting
               FROM ${state}.state, jsonb_array_elements(expansion -> 'replacements') r),
@@ -10,7 +10,7 @@ changed AS MATERIALIZED (TABLE ${code}.redefined)
 SELECT holder, kind, name, now, make FROM changed WHERE unsettled AND holder NOT IN (SELECT waiting FROM pair)
 UNION
 SELECT holder, kind, name, definition, make FROM fact JOIN pair USING (holder)
-WHERE kind IN (${rules}) AND definition !~ '^FOREIGN KEY| NOT VALID$'
+WHERE kind IN (${rules}) AND definition !~ '^FOREIGN KEY| NOT (VALID|ENFORCED)$'
   AND (holder, kind, name) IN (SELECT holder, kind, name FROM changed UNION ALL SELECT holder, kind, name FROM ${code}.carried)
   AND (waiting, kind, name) NOT IN (SELECT holder, kind, name FROM fact WHERE definition NOT LIKE '% NOT VALID')
 ORDER BY 1, 2, 3
