@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 record RewrittenTables(
         Transaction transaction, Replies replies, Runnable then, Runnable skipped, Consumer<Diagnostic> refused) {
     private static final String USED_ONE = SqlFile.named("used_rewritten_table.sql");
+    private static final String HAS_LOCKED = SqlFile.named("has_locked_table.sql");
     private static final Diagnostic REWRITTEN = PortErrors.of(
             SqlState.SERIALIZATION_FAILURE,
             "a table was rewritten after this transaction took its snapshot, and may look empty to it; try it again");
@@ -29,17 +30,36 @@ record RewrittenTables(
             });
         } else {
             transaction.mayHaveMissedRows = false;
-            // A long report must not keep the catalogs locked.
-            Answer saved = server.run("SAVEPOINT switchback");
-            Answer used = server.run(USED_ONE);
-            once(List.of(saved, used, server.run("ROLLBACK TO switchback"), server.run("RELEASE switchback")), () -> {
-                if (used.isFalse()) {
-                    then.run();
-                } else {
-                    refused.accept(REWRITTEN);
-                }
-            });
+            askCatalogs(this::judge, USED_ONE);
         }
+    }
+
+    /** Scans outlast a ROLLBACK TO, as locks do not. But only a lock tells of an index that was made anew. */
+    private void judge(Answer rewritten) {
+        if (!rewritten.isFalse(1)) {
+            refused.accept(REWRITTEN);
+        } else if (rewritten.text().isEmpty()) {
+            then.run();
+        } else {
+            askCatalogs(this::goOnUnless, HAS_LOCKED, rewritten.text());
+        }
+    }
+
+    private void goOnUnless(Answer hasLocked) {
+        if (hasLocked.isFalse()) {
+            then.run();
+        } else {
+            refused.accept(REWRITTEN);
+        }
+    }
+
+    /** A long report must not keep them locked. */
+    private void askCatalogs(Consumer<Answer> answered, String sql, String... values) {
+        Upstream server = transaction.server;
+        Answer saved = server.run("SAVEPOINT switchback");
+        Answer answer = server.run(sql, values);
+        Answer undone = server.run("ROLLBACK TO switchback");
+        once(List.of(saved, answer, undone, server.run("RELEASE switchback")), () -> answered.accept(answer));
     }
 
     private void once(List<Answer> answers, Runnable answered) {

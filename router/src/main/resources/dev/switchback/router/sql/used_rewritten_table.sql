@@ -1,6 +1,8 @@
-SELECT EXISTS (
-  SELECT FROM (SELECT c.oid FROM pg_catalog.pg_class c
-               WHERE c.oid = ANY (ARRAY(SELECT relation FROM pg_catalog.pg_locks WHERE pid = pg_catalog.pg_backend_pid()))
-                 AND c.relkind = 'r' AND c.relfilenode NOT IN (0, pg_catalog.pg_relation_filenode(c.oid)) OFFSET 0) rewritten
-  WHERE EXISTS (SELECT FROM pg_catalog.pg_trigger
-                WHERE tgrelid IN (rewritten.oid, pg_catalog.pg_partition_root(rewritten.oid)) AND tgname ~ 'switchback_' OFFSET 0))
+SELECT pg_catalog.array_agg(rewritten.oid)::pg_catalog.text, coalesce(pg_catalog.bool_or(
+         pg_catalog.pg_stat_get_xact_numscans(rewritten.oid) > 0 OR NOT pg_catalog.has_table_privilege('pg_catalog.pg_locks', 'SELECT')
+         OR EXISTS (SELECT FROM pg_catalog.pg_index WHERE indrelid = rewritten.oid AND pg_catalog.pg_stat_get_xact_numscans(indexrelid) > 0)), false)
+FROM (SELECT c.oid FROM pg_catalog.pg_class c
+      WHERE CASE WHEN c.relkind = 'r' AND NOT c.xmax = '0' THEN c.relfilenode NOT IN (0, pg_catalog.pg_relation_filenode(c.oid)) END
+      OFFSET 0) rewritten
+WHERE EXISTS (SELECT FROM pg_catalog.pg_trigger
+              WHERE tgrelid IN (rewritten.oid, pg_catalog.pg_partition_root(rewritten.oid)) AND tgname ~ 'switchback_' OFFSET 0)

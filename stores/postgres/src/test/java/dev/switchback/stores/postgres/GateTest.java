@@ -313,6 +313,7 @@ class GateTest {
 
             rig.database.alter("ALTER TABLE people ALTER n TYPE integer USING n + 0");
 
+            assertThat(port.call("before_commit()")).as("it has not used that").isNull();
             assertThat(port.text("SELECT count(*) FROM people")).isEqualTo("0");
             assertFails(() -> port.call("before_commit()"), "40001");
         }

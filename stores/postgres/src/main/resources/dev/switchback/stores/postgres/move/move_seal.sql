@@ -266,7 +266,7 @@ BEGIN
     RAISE insufficient_privilege USING MESSAGE = 'switchback: only a router''s SQL port may seal a transaction';
   END IF;
   IF current_setting('transaction_isolation') NOT LIKE 'read%committed' THEN
-    PERFORM ${code}.require_no_rewrite(tables) FROM ${state}.state;
+    PERFORM ${code}.require_no_rewrite(tables, true) FROM ${state}.state;
   END IF;
   PERFORM ${code}.require_two_copies();
   SELECT * INTO link, run, xid, stamps, prepare_as, parcel FROM ${code}.seal(_gaps, NULL);

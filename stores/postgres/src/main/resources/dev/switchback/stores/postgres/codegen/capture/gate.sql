@@ -100,7 +100,7 @@ DECLARE
 BEGIN
 ${requireOnlyMembers}
   IF current_setting('transaction_isolation') NOT LIKE 'read%committed' THEN
-    PERFORM ${code}.require_no_rewrite(tables) FROM ${state}.state;
+    PERFORM ${code}.require_no_rewrite(tables, true) FROM ${state}.state;
   END IF;
   IF current_setting('synchronous_standby_names') <> '' THEN
     PERFORM pg_logical_emit_message(true, 'switchback', '');

@@ -10,7 +10,8 @@ END $switchback$;
 
 -- Fails unless the snapshot knows of the files that these tables, or those behind these views, now have. IMMUTABLE has this checked
 -- only when its caller is planned. Each rewrite has that caller planned again, and a session's snapshots only get younger.
-CREATE FUNCTION ${code}.require_no_rewrite(_names text[]) RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $switchback$
+-- A commit asks only about the tables that its session has locked or just scanned. A ROLLBACK TO ends a lock, and the snapshot knows no rebuilt index.
+CREATE FUNCTION ${code}.require_no_rewrite(_names text[], _only_used boolean DEFAULT false) RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $switchback$
 DECLARE
   _table regclass;
 BEGIN
@@ -20,7 +21,10 @@ BEGIN
                 WHERE r.ev_class = to_regclass(name) AND d.refclassid = 'pg_class'::regclass) named(relation),
        LATERAL (SELECT relation UNION SELECT relid FROM pg_partition_tree(relation)) tree(member)
   WHERE pg_relation_filenode(member) IS NOT NULL
-    AND NOT EXISTS (SELECT FROM pg_class c WHERE c.oid = member AND c.relfilenode = pg_relation_filenode(member) OFFSET 0);
+    AND NOT EXISTS (SELECT FROM pg_class c WHERE c.oid = member AND c.relfilenode = pg_relation_filenode(member) OFFSET 0)
+    AND (NOT _only_used OR current_setting('track_counts') = 'off' OR pg_stat_get_xact_numscans(member) > 0
+         OR EXISTS (SELECT FROM pg_index WHERE indrelid = member AND pg_stat_get_xact_numscans(indexrelid) > 0)
+         OR EXISTS (SELECT FROM pg_locks held WHERE held.pid = pg_backend_pid() AND held.relation = member));
   IF FOUND THEN
     RAISE serialization_failure USING CONSTRAINT = ${rewritten}, SCHEMA = ${dataset},
       MESSAGE = format('switchback: %s was rewritten after this transaction took its snapshot', _table), HINT = 'Retry the transaction.';
