@@ -52,7 +52,8 @@ class NewcomerTablesTest {
 
         commit("INSERT INTO payment DEFAULT VALUES");
         assertThat(rig.amend().faults()).isEmpty();
-        commit("INSERT INTO refund VALUES (4, 'c')");
+        assertThat(rig.old.texts("SELECT id FROM payment WHERE id > 3")).hasSize(1);
+        commit("INSERT INTO refund SELECT max(id), 'c' FROM payment");
         assertThat(rows(rig.next.getFirst())).containsExactlyInAnyOrderElementsOf(rows(rig.old));
         Rig.served(rig.cutOver().wrapped("DELETE FROM payment"));
         assertThat(rig.remove().old.texts("SELECT tgname FROM pg_trigger WHERE tgname ~ 'newcomer'"))
