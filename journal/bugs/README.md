@@ -306,63 +306,167 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 
 ## Found in 6dc507c2 or later
 
+- [A word in a function kept a view, and `rollback --all` never ended](a-word-kept-a-view.md)
+- [Across a cutover, two sessions held one advisory lock](advisory-lock-granted-twice.md)
+- [Any role that can connect can take our advisory locks](advisory-locks-are-public.md)
+- [Amend compared its sample once for each version row](amend-compared-its-sample-for-each-version.md)
+- [`amend` failed after a `TRUNCATE`](amend-leaves-void-verdict.md)
+- [A group's `amend` refused a new sequence that came with no table](amend-refused-a-lone-sequence.md)
+- [A group's `amend` refuses a foreign key that is added again under its name](amend-refuses-a-remade-foreign-key.md)
+- [In a move, `amend` refused a new index of a partitioned table](amend-refuses-partitioned-index.md)
+- [`amend` took from the serving store the rights that a restore had left out of the other](amend-spread-a-restores-rights.md)
 - [After an amendment, a partitioned table's foreign key barred cutover](amendment-listed-a-key-twice.md)
+- [The port refused `AND CHAIN`](and-chain-was-refused.md)
+- [A partition that another role had made stopped every search](another-roles-partition-stopped-searches.md)
 - [A cancel was lost while a large parameter waited at the gate](cancel-lost-at-the-gate.md)
+- [A change of voters did not end](change-of-voters-did-not-end.md)
+- [A session with an earlier password failed every request after cutover](changed-password-stranded-sessions.md)
 - [A client could replace the port's seal](client-replaced-the-seal.md)
 - [Separate clients' writes shared a transaction, and triggers could tell](clients-shared-a-transaction-under-triggers.md)
 - [The reply to a commit was dropped when its session ended](commit-reply-dropped-at-close.md)
 - [After cutover, the port acknowledged changes that a rollback lost](commit-with-one-copy-after-cutover.md)
+- [The port cut a procedure at its 1,000th commit, or refused its long argument](committing-procedure-cut-short.md)
+- [A move's contract never ended while its index was behind](contract-behind-a-backlog.md)
+- [Contract shut out an application that named the old store](contract-ended-a-name-in-use.md)
+- [`contract` exited 3, and then dropped the old tables](contract-says-refused-when-done.md)
+- [A committed contract waited for a function that only `document` uses](contract-waited-for-a-documents-function.md)
+- [A cutover changed settings, roles' rights and letter case](cutover-changed-the-environment.md)
+- [A dataset's foreign key stayed `NOT VALID` after contract](dataset-key-stays-not-valid.md)
+- [After cutover, DDL that no fact showed was acknowledged, and a rollback undid it](ddl-that-no-fact-showed.md)
+- [A group's ids jumped after a cutover that the new store declined](declined-cutover-jumps-ids.md)
+- [A deferred rule was checked before a deferred trigger had finished](deferred-rule-checked-too-early.md)
+- [A direct search can skip a shut alias](direct-search-skips-a-shut-alias.md)
 - [A disk from before a detach served without the writes since](disk-from-before-a-detach-served.md)
+- [A draft was refused beside a check that is NOT ENFORCED](draft-refused-beside-unenforced-check.md)
 - [A dropped foreign key went on deleting rows](dropped-key-still-cascades.md)
+- [Each routed write searched every partition for triggers](each-write-searched-every-partition.md)
+- [A disk from before `amend` brought deleted rows back, in both stores](earlier-disk-owed-outdated-rows.md)
+- [An emptied new store was never filled again](emptied-new-store-lacked-what-it-had.md)
 - [A step that kept waiting was not shown in `status`](endless-wait-was-not-shown.md)
+- [Two everyday plans were refused by rules that were meant for others](everyday-plans-that-were-refused.md)
+- [An extension's later partitions and its rights stayed behind](extensions-partitions-and-rights.md)
+- [A very long or deep value hid its whole record from searches](extreme-value-hid-its-record.md)
 - [A readmit waited for the port's readers, who waited for it](failed-deposit-passed-for-progress.md)
+- [A pattern of fields met the tombstones' field](field-pattern-met-our-field.md)
+- [Controllers that had forgotten a contract or a rebuild left no way on](forgotten-contract-or-rebuild.md)
 - [A commit that both stores had was told to retry](forgotten-yes-told-as-no.md)
+- [An added column stopped searches, as if the server had restarted](fresh-epoch-taken-for-a-restart.md)
 - [A batch that was committed in part was said to have had no effect](half-done-batch-said-no-effect.md)
 - [A procedure that had committed was told that it had no effect](half-done-procedure-said-no-effect.md)
+- [A held connection's part changed its meaning at a reshard](held-connection-changed-its-part.md)
+- [A handoff ended a session that had a cursor `WITH HOLD`](held-cursor-ended-its-session.md)
+- [A held cursor's times moved at a handoff](held-cursor-shifted-times.md)
+- [One hot record failed its whole shard, and went on after the cause had ended](hot-record-failed-its-shard.md)
+- [One huge document stopped its shard's part of an index](huge-document-stopped-an-index.md)
+- [A new shard that hung held up the copy to the others](hung-shard-held-up-the-copy.md)
+- [A swap made an identity's sequence anew](identity-sequence-made-anew.md)
+- [Behind a pooler, an index that outlasted the role's time limit was never built](index-behind-a-pooler.md)
 - [A row whose key does not read back was never carried](key-that-prints-inexactly.md)
+- [Large commits ended a router, and a long script got `53200`](large-messages-outgrew-their-count.md)
 - [A trigger that wrote after ours made one step of two statements](late-trigger-joined-two-statements.md)
+- [`Switchback-Layout` gave a layout's number](layout-named-by-its-number.md)
+- [A list shows the ETags from before an amendment](list-behind-an-amendment.md)
 - [The SQL port let a listed role in with no TLS, and believed any store](listed-role-needed-no-tls.md)
+- [A move's rollback left a load behind if the new store was not serving](load-left-by-a-closed-store.md)
+- [Searches missed a load or a replaced partition in a move's new store](loads-in-the-new-store-unsearched.md)
 - [A look waited for a materialized view's refresh](look-waited-for-a-refresh.md)
 - [A lost commit by a result set or COPY was said to have had no effect](lost-commit-by-result-set-or-copy.md)
+- [In a merge, a lost commit let a second transaction pass its row locks](lost-commit-freed-another-links-locks.md)
+- [Twelve links overloaded a server that carried the same writes from one](many-links-overloaded-one-server.md)
 - [Materialized views went back after a restore, a detach or a failed refresh](materialized-views-went-back.md)
 - [A merge's restored new store refused rows, and never caught up](merge-restore-refused-children.md)
+- [Before cutover, a migration deadlocked with the writer that it had waited for](migration-deadlocked-with-a-writer.md)
 - [A mirror that had its foreign keys missed a swap of unique values](mirror-keys-refused-a-swap.md)
+- [`start` of a whole database named its own view as a writer that stays](moving-view-named-as-writer.md)
+- [Two mutants survived, and most of the others had not been run](mutants-that-survived.md)
 - [A session that named the old store read a restored disk, and read ahead of the new store](named-old-store-read-too-early.md)
 - [A new, empty table with a cascading key failed deletes of its parent](new-empty-table-refused-deletes.md)
+- [A new table's foreign key locked a table outside the dataset](new-key-locked-its-parent.md)
 - [A new shard drew ids that belong on another](new-shard-drew-others-ids.md)
+- [Searches missed what DDL changed in a move's new store](new-store-changed-unsearched.md)
+- [A split's new table was closed to the application](new-table-was-not-the-applications.md)
+- [A migration's rows in a new table were lost with the old disk](new-tables-had-one-copy.md)
 - [One lookup renumbered every type](one-lookup-renumbered-every-type.md)
+- [Our types kept an application from dropping its enum](our-types-held-an-enum.md)
+- [In a reshard, pools that followed the manual could not reach their keys](part-names-read-three-ways.md)
+- [After cutover, `amend` refused any group with a partitioned table's foreign key](partitioned-key-taken-for-new.md)
+- [A view's trigger stayed behind, and `DELETE` destroyed rows](parts-of-views-left-behind.md)
 - [An UPDATE in pieces was taken for a setting](pieced-update-taken-for-a-setting.md)
+- [Differences between the port and a server for which no fix was found](port-differences-that-stay.md)
 - [A prepared statement was another statement after a handoff](prepared-statement-changed-at-a-handoff.md)
+- [`readdress` ended the port's sessions](readdress-ended-sessions.md)
 - [A function that only read ended its session at a handoff](reading-function-ended-its-session.md)
 - [A restored old store never took back a value that had cascaded and was used again](readmit-stuck-on-a-reused-code.md)
 - [A restored old store never took back many rows that refer to each other](readmit-stuck-on-mutual-keys.md)
 - [A commit that was refused kept its settings](refused-commit-kept-its-settings.md)
 - [A commit that was refused had notified](refused-commit-notified.md)
+- [A type that a session had registered became text after a handoff](registered-type-became-text.md)
+- [A read-only report held up cutover](report-held-up-cutover.md)
+- [A request overtook the news of a detach](request-overtook-the-routes.md)
+- [A revoked token came back after a restart, or at a controller with no leader](restarted-nodes-forget-revocations.md)
+- [A restored store served without the rows of an extension's table](restore-dropped-extension-rows.md)
 - [A dump that was restored by the database's owner, or with no rights, shut the port](restore-left-our-objects-to-another-role.md)
+- [A restore before `amend` lost what a migration had written](restore-lost-what-a-migration-wrote.md)
 - [A store's restore repeated a repair that had ended](restore-repeated-a-repair.md)
 - [In a reshard, a restore of the old store kept half of a transaction](restore-tore-a-transaction-across-links.md)
+- [A restored detach passed over a later cutover](restored-detach-passed-over-the-new-store.md)
 - [A restored new store that was being read gave up its cutover](restored-new-store-gave-up-its-cutover.md)
 - [A restored server opened one link before the others had their records back](restored-server-opened-one-link-early.md)
+- [Through the port, a rewritten table looked empty](rewritten-table-looked-empty.md)
+- [`rollback --all` after cutover ended open transactions](rollback-all-cut-open-transactions.md)
 - [`rollback --all` emptied added columns and reverted rules](rollback-all-loses-late-changes.md)
 - [A rollback restored a rule that had changed under its name](rollback-restores-earlier-rule.md)
+- [A rollback reverted what was loaded with our triggers off](rollback-reverted-a-load.md)
 - [A rollback brought back a dropped partition's rows](rollback-revives-dropped-partition.md)
 - [A snapshot missed the values that a rollback carried](rollback-snapshot-misses-values.md)
+- [After cutover, a dataset takes no write that leaves rows without their root](rows-without-root-refused.md)
 - [One transaction with a savepoint stopped every write, and rollback](savepoint-stopped-every-write.md)
 - [One scenario's leftovers failed another](scenario-outlasted-its-cluster.md)
 - [After cutover, lastval() gave our counter](seal-changed-lastval.md)
+- [A search that outlasted its own time limit was run again and again](search-past-its-own-limit-repeated.md)
+- [A search can show part of a batch](search-shows-half-a-batch.md)
+- [A second restore of the controllers gave ETags out again](second-restore-reuses-etags.md)
+- [A move rounds a `seg`](seg-values-are-rounded.md)
+- [After cutover, SERIALIZABLE writers with no row in common failed each other](serializable-writers-failed-each-other.md)
+- [`serve` did not start again after `readdress`](serve-refused-after-readdress.md)
+- [A session read another dataset's detached or unfinished copy](session-read-another-datasets-copy.md)
 - [After a handoff or a restart, a session went on as another tenant](session-went-on-as-another-tenant.md)
+- [A rollback undid `setval`, and numbers repeated](set-sequences-were-undone.md)
+- [After cutover, one client's write excused another's from a deferred key](shared-commit-excused-a-key-that-stays.md)
 - [A query that the server had skipped was never answered](skipped-query-never-answered.md)
+- [A slow controller's canary stopped all SQL](slow-census-split-every-link.md)
+- [A slow login made a plan ask for a setting that it could have read](slow-login-hid-a-setting.md)
 - [A prepared commit whose landing took over a second could never commit](slow-prepared-commit-given-up.md)
+- [The slow reader's test waited for a rollback that its own client held up](slow-readers-test-waited-for-a-rollback.md)
 - [After cutover, triggers did not do what the foreign keys would](stand-ins-were-not-the-keys.md)
+- [A move's start failed writers whose snapshot was from before it](start-failed-earlier-snapshots.md)
+- [`status` and the console told the operator what they could not know](status-calls-open-what-it-cannot-see.md)
+- [A step kept its locks while it waited for an absent standby](step-locked-readers-out-for-a-standby.md)
+- [A stopping router cut the reply to a committed write](stopping-router-cut-a-reply.md)
+- [An index's feed took whole batches for deleted during a table's rewrite](streamed-documents-missed-a-rewrite.md)
 - [`rollback` exited 0, or was barred, while SQL stayed on the new table](swap-back-never-ends.md)
-- [A swap left roles with rights that they should not have](swap-widens-rights.md)
 - [A swap changed more than `ALTER TABLE` would](swap-changed-more-than-alter-table.md)
-- [Ordinary changes in the window barred the rollback of a swapped name](window-changes-barred-a-rollback.md)
-- [A rollback reverted what was loaded with our triggers off](rollback-reverted-a-load.md)
+- [A table with a deferred unique rule could not be replaced](swap-refuses-deferred-unique-rule.md)
+- [A swap left roles with rights that they should not have](swap-widens-rights.md)
+- [A syntax error behind a `COMMIT` did not stop what preceded it](syntax-error-behind-a-commit.md)
+- [A table that was renamed into a moving one's place had one copy](table-renamed-into-a-members-place.md)
 - [An extension's rows, and a new table's, were left behind](tables-outside-a-group.md)
+- [Tables with no key got false audit rows, deadlocked, or took no write](tables-with-no-key.md)
 - [A terminated statement ran again in the next store](terminated-statement-ran-again.md)
+- [A third writer finds the deadlock between two layouts](third-writer-finds-the-deadlock.md)
+- [Torture took PostgreSQL's own rule for a loss](torture-blamed-us-for-a-rewrite.md)
+- [Torture took a retyped column's default for lost](torture-missed-a-retyped-default.md)
+- [A group's `TRUNCATE` made a cutover go back](truncate-declines-cutover.md)
+- [A test of twenty writes to one record found none served](twenty-writes-and-none-served.md)
+- [Two running controllers of three elected nobody](two-controllers-elect-nobody.md)
 - [After a handoff, a type's number led nowhere](type-number-led-nowhere.md)
+- [A move passed an earlier extension, another foreign table and other `lc_*` settings](unlike-extensions-and-formats.md)
 - [An unrelated table's key capped a group's sequence](unrelated-key-capped-a-sequence.md)
+- [An upgrade kept the seal's secret, which any role could have learned](upgrade-keeps-leaked-pass.md)
 - [An upgrade skipped a detached move, and stuck in a contract that 0.4 had begun](upgrade-skipped-a-store-that-served-alone.md)
+- [After cutover the seal failed some valid transactions](valid-commits-refused-by-the-seal.md)
+- [A `varchar`'s `IN (...)` looked changed](varchar-list-looks-changed.md)
 - [A variable named temp ended idle sessions at a restart](variable-named-temp-ended-sessions.md)
+- [A materialized view showed earlier rows after cutover](view-refreshed-beside-misfit.md)
 - [Wide prepared statements filled the router](wide-statements-filled-the-router.md)
+- [Ordinary changes in the window barred the rollback of a swapped name](window-changes-barred-a-rollback.md)

@@ -11,7 +11,7 @@ A REPEATABLE READ block that waited behind a rewriting `ALTER TABLE` found no ro
 Only `before_commit` looked, after the rows had gone out. It was also skipped for a sealed commit, and for a lone statement once the session had changed its level.
 
 ## Fix
-At the end of each request of such a block, the port asks whether a table that it has locked or scanned has another file than its snapshot knows, and gives `40001` in place of the rows.
+At the end of each request of such a block, the port asks whether a table that it has locked has another file than its snapshot knows, and gives `40001` in place of the rows.
 Asking about every table would have failed a report for an unrelated `TRUNCATE`. The seal and those lone statements now check too. Torture rewrites beside open snapshots again.
 
 Locking all tables before the snapshot was not built: it would hold up DDL on tables that the block never uses.
@@ -22,8 +22,9 @@ One `SHOW` for each block, in its first packet. Above READ COMMITTED, one more r
 
 ## What a tester then found
 The commit asked about every table, so an unrelated `TRUNCATE` now failed more commits. A role that may not read `pg_locks` got `42501`. A `ROLLBACK TO` hid the read.
-Both checks now keep to tables that were locked or scanned, and the port reads `pg_locks` only after a rewrite, and if it may.
-The counts of scans can include the session's last few transactions, which can give a needless `40001`.
+The commit now keeps to tables that were locked or scanned, and the port reads `pg_locks` only after a rewrite, and if it may.
+The counts of scans can include the session's last few transactions, which can give a needless `40001`. `RewrittenTablesTest` failed for that when the port went by them too,
+so a read that its own request rolls back to a savepoint is still caught only at the commit. The role without `pg_locks` has no test.
 
 ## Test
 `RewrittenTablesTest`, and `GateTest.aSnapshotFromBeforeARewriteCannotCommit`. The seal's check has none.

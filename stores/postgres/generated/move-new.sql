@@ -6833,7 +6833,7 @@ BEGIN
   END IF;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.require_no_rewrite(_names text[]) RETURNS boolean
+CREATE FUNCTION switchbackfn_leave_requests.require_no_rewrite(_names text[], _only_used boolean DEFAULT false) RETURNS boolean
     LANGUAGE plpgsql IMMUTABLE
     AS $$
 DECLARE
@@ -6845,7 +6845,10 @@ BEGIN
                 WHERE r.ev_class = to_regclass(name) AND d.refclassid = 'pg_class'::regclass) named(relation),
        LATERAL (SELECT relation UNION SELECT relid FROM pg_partition_tree(relation)) tree(member)
   WHERE pg_relation_filenode(member) IS NOT NULL
-    AND NOT EXISTS (SELECT FROM pg_class c WHERE c.oid = member AND c.relfilenode = pg_relation_filenode(member) OFFSET 0);
+    AND NOT EXISTS (SELECT FROM pg_class c WHERE c.oid = member AND c.relfilenode = pg_relation_filenode(member) OFFSET 0)
+    AND (NOT _only_used OR current_setting('track_counts') = 'off' OR pg_stat_get_xact_numscans(member) > 0
+         OR EXISTS (SELECT FROM pg_index WHERE indrelid = member AND pg_stat_get_xact_numscans(indexrelid) > 0)
+         OR EXISTS (SELECT FROM pg_locks held WHERE held.pid = pg_backend_pid() AND held.relation = member));
   IF FOUND THEN
     RAISE serialization_failure USING CONSTRAINT = 'switchback_rewritten', SCHEMA = 'leave_requests',
       MESSAGE = format('switchback: %s was rewritten after this transaction took its snapshot', _table), HINT = 'Retry the transaction.';
@@ -10866,7 +10869,7 @@ DECLARE
 BEGIN
 
   IF current_setting('transaction_isolation') NOT LIKE 'read%committed' THEN
-    PERFORM "switchbackfn_leave_requests".require_no_rewrite(tables) FROM "switchback_leave_requests".state;
+    PERFORM "switchbackfn_leave_requests".require_no_rewrite(tables, true) FROM "switchback_leave_requests".state;
   END IF;
   IF current_setting('synchronous_standby_names') <> '' THEN
     PERFORM pg_logical_emit_message(true, 'switchback', '');
@@ -11259,7 +11262,7 @@ BEGIN
     RAISE insufficient_privilege USING MESSAGE = 'switchback: only a router''s SQL port may seal a transaction';
   END IF;
   IF current_setting('transaction_isolation') NOT LIKE 'read%committed' THEN
-    PERFORM "switchbackfn_leave_requests".require_no_rewrite(tables) FROM "switchback_leave_requests".state;
+    PERFORM "switchbackfn_leave_requests".require_no_rewrite(tables, true) FROM "switchback_leave_requests".state;
   END IF;
   PERFORM "switchbackfn_leave_requests".require_two_copies();
   SELECT * INTO link, run, xid, stamps, prepare_as, parcel FROM "switchbackfn_leave_requests".seal(_gaps, NULL);

@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 /** A table that is rewritten looks empty to an older snapshot. This keeps a block from being shown an adopted one so. */
 record RewrittenTables(
         Transaction transaction, Replies replies, Runnable then, Runnable skipped, Consumer<Diagnostic> refused) {
-    private static final String USED_ONE = SqlFile.named("used_rewritten_table.sql");
+    private static final String FIND_THEM = SqlFile.named("rewritten_tables.sql");
     private static final String HAS_LOCKED = SqlFile.named("has_locked_table.sql");
     private static final Diagnostic REWRITTEN = PortErrors.of(
             SqlState.SERIALIZATION_FAILURE,
@@ -30,16 +30,16 @@ record RewrittenTables(
             });
         } else {
             transaction.mayHaveMissedRows = false;
-            askCatalogs(this::judge, USED_ONE);
+            askCatalogs(this::judge, FIND_THEM);
         }
     }
 
-    /** Scans outlast a ROLLBACK TO, as locks do not. But only a lock tells of an index that was made anew. */
     private void judge(Answer rewritten) {
-        if (!rewritten.isFalse(1)) {
-            refused.accept(REWRITTEN);
-        } else if (rewritten.text().isEmpty()) {
+        boolean mayReadLocks = !rewritten.isFalse(1);
+        if (rewritten.text().isEmpty()) {
             then.run();
+        } else if (!mayReadLocks) {
+            refused.accept(REWRITTEN);
         } else {
             askCatalogs(this::goOnUnless, HAS_LOCKED, rewritten.text());
         }

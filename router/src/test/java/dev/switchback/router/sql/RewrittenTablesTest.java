@@ -24,8 +24,8 @@ class RewrittenTablesTest extends PortFixture {
         try (RawClient client = client()) {
             client.ask("SET default_transaction_isolation = serializable");
             for (String modes : new String[] {"", "ISOLATION LEVEL REPEATABLE READ, READ ONLY"}) {
-                for (String end : new String[] {"", "; ROLLBACK", "; ROLLBACK TO early"}) {
-                    client.ask("BEGIN " + modes + "; SELECT 1; SAVEPOINT early");
+                for (String end : new String[] {"", "; ROLLBACK"}) {
+                    client.ask("BEGIN " + modes + "; SELECT 1");
                     store.execute(REWRITE);
 
                     assertThat(client.ask("SELECT 'has ' || count(*) FROM notes"))

@@ -1,6 +1,4 @@
-SELECT pg_catalog.array_agg(rewritten.oid)::pg_catalog.text, coalesce(pg_catalog.bool_or(
-         pg_catalog.pg_stat_get_xact_numscans(rewritten.oid) > 0 OR NOT pg_catalog.has_table_privilege('pg_catalog.pg_locks', 'SELECT')
-         OR EXISTS (SELECT FROM pg_catalog.pg_index WHERE indrelid = rewritten.oid AND pg_catalog.pg_stat_get_xact_numscans(indexrelid) > 0)), false)
+SELECT pg_catalog.array_agg(rewritten.oid)::pg_catalog.text, pg_catalog.has_table_privilege('pg_catalog.pg_locks', 'SELECT')
 FROM (SELECT c.oid FROM pg_catalog.pg_class c
       WHERE CASE WHEN c.relkind = 'r' AND NOT c.xmax = '0' THEN c.relfilenode NOT IN (0, pg_catalog.pg_relation_filenode(c.oid)) END
       OFFSET 0) rewritten
