@@ -224,6 +224,8 @@ public final class RaftMember implements AutoCloseable {
         boolean hangs = (disk.hasHeldUp(COMMIT_WAIT) || diskHangs()) && info.isLeader();
         if (hangs || watch.isStalled()) {
             stepDown(hangs ? "cannot write its log in time" : "lacks a sender, or cannot end a change of voters");
+        } else if (watch.hasLostItsMajority()) {
+            stepDown("hears from no majority");
         }
     }
 

@@ -15,6 +15,9 @@ final class RaftSettings {
     /** An adoption of the most shards that a store may have, with room to spare. */
     static final SizeInBytes LARGEST_ENTRY = SizeInBytes.valueOf("16MB");
 
+    /** The longest that any member waits for votes and replies. */
+    static final long PATIENT_MILLIS = 5000;
+
     private RaftSettings() {}
 
     /** A {@code patient} member waits longer for votes and replies. The least timeout sets the heartbeats, so it is the same for all. */
@@ -25,9 +28,9 @@ final class RaftSettings {
         RaftServerConfigKeys.setStorageDir(settings, List.of(dataDir.toFile()));
 
         RaftServerConfigKeys.Rpc.setTimeoutMin(settings, millis(400));
-        RaftServerConfigKeys.Rpc.setTimeoutMax(settings, millis(patient ? 5000 : 800));
+        RaftServerConfigKeys.Rpc.setTimeoutMax(settings, millis(patient ? PATIENT_MILLIS : 800));
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(settings, millis(150));
-        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(settings, millis(patient ? 5000 : 400));
+        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(settings, millis(patient ? PATIENT_MILLIS : 400));
         // By default a pause of 60 s closes the server for good, and a leader that stepped down sits out 10 s.
         RaftServerConfigKeys.setCloseThreshold(settings, TimeDuration.valueOf(3650, TimeUnit.DAYS));
         RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(settings, millis(800));

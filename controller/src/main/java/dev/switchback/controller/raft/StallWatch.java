@@ -1,8 +1,10 @@
 package dev.switchback.controller.raft;
 
 import java.time.Duration;
+import java.util.List;
 import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 
 /**
  * Notices a leader that sends one of its voters nothing. When the thread that sends to a joiner fails, Ratis does not
@@ -28,6 +30,26 @@ final class StallWatch {
             wellAtNanos = System.nanoTime();
         }
         return System.nanoTime() - wellAtNanos > LIMIT.toNanos();
+    }
+
+    /**
+     * Whether it leads, and no majority has answered in time. Ratis looks at that only after a whole election timeout
+     * with no new entry, so callers that keep trying would keep such a leader for good.
+     */
+    boolean hasLostItsMajority() {
+        RoleInfoProto role = division.getInfo().getRoleInfoProto();
+        // A new leader's followers count as long silent until their first reply.
+        if (!role.hasLeaderInfo() || role.getRoleElapsedTimeMs() <= RaftSettings.PATIENT_MILLIS) {
+            return false;
+        }
+        List<ByteString> voters = division.getRaftConf().getCurrentPeers().stream()
+                .map(voter -> voter.getId().toByteString())
+                .toList();
+        long silent = role.getLeaderInfo().getFollowerInfoList().stream()
+                .filter(follower -> voters.contains(follower.getId().getId()))
+                .filter(follower -> follower.getLastRpcElapsedTimeMs() > RaftSettings.PATIENT_MILLIS)
+                .count();
+        return silent * 2 >= voters.size();
     }
 
     private boolean sendsToEveryVoter(RoleInfoProto role) {

@@ -141,6 +141,30 @@ class RaftMemberTest {
         }
     }
 
+    @Test
+    void aLeaderWithNoMajorityStepsDownThoughRequestsKeepComing(@TempDir Path dir) throws IOException {
+        Map<String, String> voters =
+                Map.of("a_1", "127.0.0.1:" + Trio.freePort(), "b_1", "127.0.0.1:" + Trio.freePort());
+        Generation pair = new Generation(1, UUID.randomUUID(), voters);
+        try (RaftMember a = RaftMember.start(
+                        "a_1", voters.get("a_1"), pair, dir.resolve("a"), new Replica(), 1000, true, null);
+                RaftMember b = RaftMember.start(
+                        "b_1", voters.get("b_1"), pair, dir.resolve("b"), new Replica(), 1000, true, null)) {
+            Trio.eventually(() -> a.leads() || b.leads(), led -> led);
+            RaftMember leader = a.leads() ? a : b;
+            (leader == a ? b : a).close();
+
+            Trio.eventually(
+                    () -> {
+                        assertThatThrownBy(() -> leader.commit(defining("lonely")))
+                                .isInstanceOf(ProblemException.class);
+                        leader.stepDownIfStalled();
+                        return leader.leads();
+                    },
+                    leads -> !leads);
+        }
+    }
+
     private static Stored.Entry defining(String store) {
         return new Stored.Entry(
                 0,
