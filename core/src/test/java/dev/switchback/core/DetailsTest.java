@@ -11,6 +11,7 @@ import static dev.switchback.core.Scenario.WINDOW;
 import static dev.switchback.core.Scenario.codes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.core.decision.Input;
 import dev.switchback.core.decision.Outcome;
 import dev.switchback.core.query.Progress;
 import dev.switchback.core.status.Details;
@@ -104,6 +105,17 @@ class DetailsTest {
         assertThat(detail.shards())
                 .map(shard -> codes(shard.waiting()))
                 .containsExactly(List.of("slowed"), List.of("slowed"), List.of("silent"));
+    }
+
+    @Test
+    void aGateThatAwaitsAReportNamesTheOutageThatKeepsItAway() {
+        Scenario scenario = heard(Scenario.adopted().run(START));
+        scenario.input(new Input.EnrolAgent("a", "http://a", List.of()));
+        scenario.heard.clear();
+
+        assertThat(codes(detail(scenario, SPLIT).gates().getFirst().blockers()))
+                .startsWith("silent")
+                .contains("intent_unreported");
     }
 
     @Test

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -118,6 +119,7 @@ class RoutedHolderTest {
         answers.putAll(given);
         Map<String, Function<Object[], Object>> ofHeld = new HashMap<>(scripted("commit", "rollBack"));
         ofHeld.put("sealed", _ -> SEALED);
+        ofHeld.put("awaiting", landing -> ((Supplier<?>) landing[0]).get());
         try {
             new RoutedHolder(commit, new Distance(1)).commit(fake(Held.class, ofHeld));
             return null;

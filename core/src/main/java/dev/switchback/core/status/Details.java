@@ -27,6 +27,7 @@ import dev.switchback.protocol.operator.MigrationStatus;
 import dev.switchback.protocol.operator.MigrationStatus.Phase;
 import dev.switchback.protocol.orders.MirrorFacts;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -100,10 +101,14 @@ public final class Details {
                 openOnlyInSight(gate("contract", new Command.Contract(name)), outages));
     }
 
+    /** An outage comes first even at a gate that is shut anyway, because no wait opens that gate while it lasts. */
     private static Gate openOnlyInSight(Gate gate, List<Blocker> outages) {
-        return gate.verdict() == Verdict.OPEN && !outages.isEmpty()
-                ? new Gate(gate.command(), Verdict.BLOCKED, "", outages)
-                : gate;
+        if (outages.isEmpty() || gate.verdict() == Verdict.ALREADY_SO) {
+            return gate;
+        }
+        List<Blocker> blockers = new ArrayList<>(outages);
+        Gates.addOtherCodes(blockers, gate.blockers());
+        return new Gate(gate.command(), Verdict.BLOCKED, "", blockers);
     }
 
     private Gate gate(String verb, Command command) {

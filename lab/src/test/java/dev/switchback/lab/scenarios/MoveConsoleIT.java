@@ -30,9 +30,11 @@ class MoveConsoleIT extends MoveScenario {
                 assertThat(status().next()).isNull();
             }
             cluster.restartWhatIsDown();
+            // Only a readmitted store takes a write, and until then a detach is rightly refused.
+            putUntilAcknowledged(ANN, 1);
+            awaitRest();
         }
         browser.awaitText(".answer.good", "Roll back hands all traffic");
-        awaitRest();
     }
 
     @Test
