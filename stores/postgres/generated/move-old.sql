@@ -12433,6 +12433,15 @@ CREATE TABLE switchbackmv_leave_requests.added (
     rows jsonb NOT NULL
 );
 
+CREATE TABLE switchbackmv_leave_requests.agreed_copies (
+    copy oid NOT NULL,
+    partition text
+);
+
+CREATE TABLE switchbackmv_leave_requests.captured_partitions (
+    row_trigger oid NOT NULL
+);
+
 CREATE TABLE switchbackmv_leave_requests.cuts (
     only_row boolean DEFAULT true NOT NULL,
     estimate bigint NOT NULL,
@@ -12748,6 +12757,12 @@ ALTER TABLE ONLY switchbackfn_leave_requests.unfinished_keys
 
 ALTER TABLE ONLY switchbackmv_leave_requests.added
     ADD CONSTRAINT added_pkey PRIMARY KEY (k1, k2);
+
+ALTER TABLE ONLY switchbackmv_leave_requests.agreed_copies
+    ADD CONSTRAINT agreed_copies_pkey PRIMARY KEY (copy);
+
+ALTER TABLE ONLY switchbackmv_leave_requests.captured_partitions
+    ADD CONSTRAINT captured_partitions_pkey PRIMARY KEY (row_trigger);
 
 ALTER TABLE ONLY switchbackmv_leave_requests.cuts
     ADD CONSTRAINT cuts_pkey PRIMARY KEY (only_row);

@@ -7,7 +7,10 @@ import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.stores.api.Loads;
+import dev.switchback.stores.postgres.codegen.capture.Partitions;
+import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.CodeVersion;
+import dev.switchback.stores.postgres.move.PostgresSide;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.sql.SQLException;
@@ -20,6 +23,8 @@ class UnfedAuthorityTest {
             CREATE TABLE goods (id int PRIMARY KEY, title text) PARTITION BY RANGE (id);
             CREATE TABLE low PARTITION OF goods FOR VALUES FROM (0) TO (10);
             INSERT INTO goods VALUES (1, 'earlier'), (2, 'earlier')""";
+
+    private static final String HIGH = "CREATE TABLE high PARTITION OF goods FOR VALUES FROM (10) TO (20)";
 
     @AutoClose
     private final MoveRig rig = new MoveRig(GOODS, Json.MAPPER.readTree("{\"goods\": [\"id\"]}"));
@@ -48,6 +53,69 @@ class UnfedAuthorityTest {
     }
 
     @Test
+    void aPartitionThatBothStoresHaveLostStopsThemOnlyUntilItIsAmended() throws SQLException {
+        inBoth(HIGH);
+        rig.amend().send(Operation.Kind.PUT, "12", "{\"id\": 12}");
+        for (String loss : new String[] {"DROP TABLE low", "ALTER TABLE goods DETACH PARTITION high"}) {
+            inBoth(loss);
+            assertThat(readsAsMirrored()).as(loss).isFalse();
+            amendUnverified();
+            assertThat(readsAsMirrored()).as(loss).isTrue();
+        }
+    }
+
+    @Test
+    void anAmendmentOfOneLossDoesNotHideAReplacement() throws SQLException {
+        inBoth(HIGH);
+        rig.amend();
+        next.alter("DROP TABLE low; CREATE TABLE low PARTITION OF goods FOR VALUES FROM (0) TO (10)");
+        inBoth("DROP TABLE high");
+        amendUnverified();
+        assertThat(readsAsMirrored()).isFalse();
+    }
+
+    @Test
+    void aNewPartitionWhoseRowsHaveAllLandedStopsNoneBeforeItIsAmended() throws SQLException {
+        inBoth(
+                HIGH
+                        + "; CREATE TABLE top (LIKE goods); ALTER TABLE goods ATTACH PARTITION top FOR VALUES FROM (20) TO (30)");
+        assertThat(rig.send(Operation.Kind.PUT, "12", "{\"id\": 12}")).isInstanceOf(DataReply.Served.class);
+        coverPartitions();
+        assertThat(rig.send(Operation.Kind.PUT, "22", "{\"id\": 22}")).isInstanceOf(DataReply.Served.class);
+        assertThat(readsAsMirrored()).isTrue();
+
+        next.alter(WayBackTest.load("top", "title = 'loaded'"));
+        assertThat(readsAsMirrored()).isFalse();
+    }
+
+    @Test
+    void oneThatCameWithRowsStopsThemAlsoOnceItIsCovered() throws SQLException {
+        next.alter(
+                "CREATE TABLE top (LIKE goods); INSERT INTO top VALUES (22); ALTER TABLE goods ATTACH PARTITION top FOR VALUES FROM (20) TO (30)");
+        coverPartitions();
+        assertThat(readsAsMirrored()).isFalse();
+    }
+
+    private void coverPartitions() {
+        try (Session session =
+                ((PostgresSide) rig.side(false)).datasetShard().server().brief()) {
+            Partitions.follow(session, Names.of(rig.orders().name()));
+        }
+    }
+
+    private void inBoth(String sql) throws SQLException {
+        rig.old.alter(sql);
+        next.alter(sql);
+    }
+
+    private void amendUnverified() {
+        rig.stopAgent();
+        rig.inspectAmendment();
+        rig.refit(true);
+        rig.refit(false);
+    }
+
+    @Test
     void anUpgradeFromAReleaseThatKeptNoMarksStopsNone() throws SQLException {
         rig.stopAgent();
         next.alter(Names.of(rig.orders().name())
@@ -57,16 +125,21 @@ class UnfedAuthorityTest {
         rig.refit(false);
         assertThat(rig.side(false).loads().flatMap(Loads::uncarried)).isPresent();
         assertThat(readsAsMirrored()).isTrue();
+        inBoth(HIGH);
+        amendUnverified();
+        assertThat(readsAsMirrored()).isTrue();
 
         next.alter(WayBackTest.load("low", "title = 'loaded'"));
+        assertThat(readsAsMirrored()).isFalse();
+        inBoth("DROP TABLE high");
+        amendUnverified();
         assertThat(readsAsMirrored()).isFalse();
     }
 
     @Test
     void anotherRolesPartitionStopsThemOnlyIfItMayHaveRowsThatNeverLanded() throws SQLException {
-        String create = "CREATE TABLE high PARTITION OF goods FOR VALUES FROM (10) TO (20)";
-        rig.old.alterAsSuperuser(create);
-        next.alterAsSuperuser(create);
+        rig.old.alterAsSuperuser(HIGH);
+        next.alterAsSuperuser(HIGH);
         assertThat(rig.send(Operation.Kind.PUT, "12", "{\"id\": 12}")).isInstanceOf(DataReply.Served.class);
         assertThat(readsAsMirrored()).isTrue();
 

@@ -6,6 +6,7 @@ import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.catalog.QueryDescriber;
 import dev.switchback.stores.postgres.catalog.SearchPath;
 import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.codegen.capture.AttachedPartitions;
 import dev.switchback.stores.postgres.jdbc.Server;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.move.PostgresLoads;
@@ -20,7 +21,12 @@ public final class UnfedAuthority {
     /** False while some of its records have changed with no write, and the old store lacks that. */
     public static boolean readsAsMirrored(Session session, Names names) {
         return session.isTrue(names.template()
-                        .with("wasAlwaysCaptured", names.template().render("index/feed_sources#was_always_captured"))
+                        .with("wasAlwaysCaptured", AttachedPartitions.wasAlwaysCaptured(names.template()))
+                        .with(
+                                "captured",
+                                session.hasRelation(names.move() + ".captured_partitions")
+                                        ? names.template().render("index/feed_sources#captured")
+                                        : "SELECT 0::oid")
                         .render("index/feed_sources#reads_as_mirrored"))
                 && !(session.hasRelation(names.code() + ".owed")
                         && session.isTrue(names.template().render("index/feed_sources#owes_arrivals")))

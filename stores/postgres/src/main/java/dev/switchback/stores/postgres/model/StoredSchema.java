@@ -36,7 +36,13 @@ public record StoredSchema(String name, String formatTable, List<List<String>> u
 
     private static final List<String> TO_MOVE_3 = List.of(
             // One step a line, in the order in which they run.
-            "move_3_dropped", "move_3_riders", "move_3_pass", "move_3_alone", "move_3_blocks", "move_3_newcomers");
+            "move_3_dropped",
+            "move_3_riders",
+            "move_3_pass",
+            "move_3_alone",
+            "move_3_blocks",
+            "move_3_newcomers",
+            "move_3_partitions");
 
     public static StoredSchema ofShard(Names names) {
         return new StoredSchema(names.state(), "state", List.of(TO_SHARD_2, TO_SHARD_3));

@@ -135,7 +135,9 @@ SELECT EXISTS (SELECT FROM ${feed}.layouts l WHERE layout = ? AND source IS NOT 
 -- name: reads_as_mirrored
 -- For a move's new shard, which has no feed before contract. Until an amendment the old store lacks a renamed label, the loss of a
 -- partition, and the rows that came with one.
-SELECT ${code}.tags_stand() AND NOT EXISTS (SELECT FROM ${state}.arrivals WHERE pending AND pg_partition_root(partition) <> partition)
+WITH captured(id) AS (${captured})
+SELECT ${code}.tags_stand()
+   AND NOT EXISTS (SELECT FROM ${state}.arrivals WHERE pending AND pg_partition_root(partition) <> partition AND partition NOT IN (TABLE captured))
    AND NOT EXISTS (
      SELECT FROM (SELECT to_regclass(name)::oid AS id, name FROM ${code}.agreed WHERE kind = 'partition') agreed
      FULL JOIN (
@@ -143,21 +145,11 @@ SELECT ${code}.tags_stand() AND NOT EXISTS (SELECT FROM ${state}.arrivals WHERE 
          SELECT inhrelid, ARRAY[inhrelid] FROM ${code}.record_keys JOIN pg_inherits ON inhparent = to_regclass(relation)
          UNION ALL SELECT inhrelid, line || inhrelid FROM tree JOIN pg_inherits ON inhparent = id)
        TABLE tree) present ON present.id = agreed.id
-     WHERE CASE WHEN agreed.name IS NOT NULL THEN present.id IS NULL WHEN pg_relation_size(present.id) > 0 THEN NOT (${wasAlwaysCaptured}) END)
+     WHERE CASE WHEN agreed.name IS NOT NULL THEN present.id IS NULL
+                WHEN pg_relation_size(present.id) > 0 AND present.id NOT IN (TABLE captured) THEN NOT (${wasAlwaysCaptured}) END)
 
--- name: was_always_captured
--- Whether each row of the partition has been written through our trigger, and so has landed. Attaching a table alters each of its
--- columns, but not the system's, so one that was created as a partition has both from one command. Likewise a trigger that nobody has
--- turned off is no later than its dependencies.
-NOT EXISTS (
-  SELECT FROM unnest(present.line) member
-  WHERE NOT EXISTS (SELECT FROM ${code}.agreed WHERE kind = 'partition' AND to_regclass(name) = member)
-    AND NOT EXISTS (SELECT FROM pg_attribute own JOIN pg_attribute built_in USING (attrelid)
-                    WHERE attrelid = member AND own.attinhcount > 0 AND NOT own.attisdropped AND built_in.attnum = -1
-                      AND own.xmin = built_in.xmin AND own.cmin = built_in.cmin))
-AND EXISTS (
-  SELECT FROM pg_trigger g JOIN pg_depend d ON (d.classid, d.objid, d.refclassid) = (g.tableoid, g.oid, 'pg_proc'::regclass)
-  WHERE (g.tgrelid, g.tgname, g.tgenabled) = (present.id, 'switchback_row', 'A') AND g.xmin = d.xmin AND g.cmin::text::bigint <= d.cmin::text::bigint)
+-- name: captured
+SELECT tgrelid FROM ${move}.captured_partitions JOIN pg_trigger ON oid = row_trigger AND tgname = 'switchback_row'
 
 -- name: owes_arrivals
 -- And afterwards it lacks those rows for as long as they are owed.

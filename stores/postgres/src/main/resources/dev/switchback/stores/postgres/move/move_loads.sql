@@ -61,11 +61,43 @@ WHERE EXISTS (${loaded}) AND (c.link IS NULL OR c.upto IS NOT NULL)
   AND (l.verified_round = l.round AND starts_with(l.verdict_fingerprint, ${code}.fingerprint())
        AND NOT EXISTS (SELECT FROM ${move}.differences d WHERE d.link = l.link)) IS NOT TRUE
 
+-- name: has_evidence
+-- Of a load, apart from what the marks already say, which may be only presumed.
+(EXISTS (TABLE ${move}.differences)
+ OR EXISTS (SELECT FROM ${state}.trigger_marks WHERE mark IS DISTINCT FROM ${code}.capture_mark(to_regclass(relation)))
+ OR EXISTS (SELECT FROM ${state}.partition_marks p JOIN pg_trigger g ON g.oid = p.copy WHERE p.mark NOT IN ('left', g.xmin::text)))
+
 -- name: known_to_be_uncarried
 SELECT EXISTS (${uncarried})
-   AND (NOT EXISTS (TABLE ${code}.loads_presumed) OR EXISTS (TABLE ${move}.differences)
-        OR EXISTS (SELECT FROM ${state}.trigger_marks WHERE mark IS DISTINCT FROM ${code}.capture_mark(to_regclass(relation)))
-        OR EXISTS (SELECT FROM ${state}.partition_marks p WHERE p.mark IS DISTINCT FROM (SELECT xmin::text FROM pg_trigger WHERE oid = p.copy)))
+   AND (${hasEvidence} OR NOT EXISTS (TABLE ${code}.loads_presumed) AND EXISTS (SELECT FROM ${state}.trigger_marks WHERE bypassed)
+        OR EXISTS (SELECT FROM ${state}.partition_marks p
+                   WHERE ${partitionHasLeft} AND p.copy NOT IN (SELECT copy FROM ${move}.agreed_copies WHERE partition IS NULL)))
+
+-- name: before_arming
+-- A presumption outlasts its functions, but not the evidence that new marks would hide.
+DO $switchback$ BEGIN
+  IF to_regclass(${codeName} || '.loads_presumed') IS NULL THEN
+    RETURN;
+  END IF;
+  IF to_regclass(${oldCodeName} || '.loads_presumed') IS NOT NULL THEN
+    INSERT INTO ${code}.loads_presumed TABLE ${oldCode}.loads_presumed ON CONFLICT DO NOTHING;
+  END IF;
+  DELETE FROM ${code}.loads_presumed WHERE ${hasEvidence};
+END $switchback$;
+
+-- name: after_arming
+-- A partition that has left while its name is still agreed has been replaced, and no amendment carries that.
+DO $switchback$ BEGIN
+  IF to_regclass(${moveName} || '.agreed_copies') IS NULL THEN
+    RETURN;
+  END IF;
+  DELETE FROM ${move}.agreed_copies WHERE copy NOT IN (SELECT copy FROM ${state}.partition_marks WHERE mark = 'left');
+  UPDATE ${move}.agreed_copies SET partition = NULL WHERE partition NOT IN (SELECT name FROM ${code}.agreed WHERE kind = 'partition');
+  INSERT INTO ${move}.agreed_copies
+  SELECT p.copy, a.name FROM ${state}.partition_marks p JOIN pg_trigger g ON g.oid = p.copy
+  JOIN ${code}.agreed a ON a.kind = 'partition' AND to_regclass(a.name) = g.tgrelid
+  ON CONFLICT DO NOTHING;
+END $switchback$;
 
 -- name: note
 INSERT INTO ${code}.loads_carried VALUES (?, ?, ?::text[])

@@ -88,6 +88,19 @@ public record AttachedPartitions(Blueprint blueprint) {
                 + "\n";
     }
 
+    /** The statement that lists, in a move, the new partitions whose rows have all landed. Covering them must follow. */
+    static String noteCaptured(Partitions partitions, SqlTemplate names) {
+        return names.with("members", partitions.render("codegen/capture/partitions#members"))
+                        .with("wasAlwaysCaptured", wasAlwaysCaptured(names))
+                        .render("codegen/capture/arrivals#note_captured")
+                + "\n";
+    }
+
+    /** A condition on the row {@code present(id, line)}, of a partition and its line below the table. */
+    public static String wasAlwaysCaptured(SqlTemplate names) {
+        return names.render("codegen/capture/arrivals#was_always_captured");
+    }
+
     /** Within one database: whether there are rows to {@link #carrySome}. */
     public static boolean areDue(Session session, Names names) {
         return session.isTrue("SELECT to_regproc(?) IS NOT NULL", names.code() + ".carry_arrivals")

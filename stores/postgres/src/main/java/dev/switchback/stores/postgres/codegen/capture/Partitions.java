@@ -65,6 +65,7 @@ public final class Partitions {
             session.execute(template.fill(
                             "SELECT set_config('lock_timeout', '25ms', true); SELECT FROM ${state}.state FOR UPDATE;")
                     + note
+                    + AttachedPartitions.noteCaptured(installed(names.template()), template)
                     + installed(names.template()).cover());
         } catch (StoreException e) {
             // If a lock was in the way, the row trigger goes on capturing, and the next look tries again.

@@ -82,8 +82,11 @@ public record UntriggeredWrites(Blueprint blueprint) {
     public String around(String arming) {
         boolean isNewStore = blueprint.move() != null && !blueprint.move().isOld();
         List<String> watched = blueprint.migration() != null || isNewStore ? blueprint.tableNames() : List.of();
+        SqlTemplate loads =
+                blueprint.template().with("hasEvidence", blueprint.template().render("move/move_loads#has_evidence"));
         return String.join(
                 "\n",
+                isNewStore ? loads.render("move/move_loads#before_arming") : "",
                 withSides(blueprint.template()).render("codegen/capture/bypasses#before_arming"),
                 new Conditions(blueprint).functions(),
                 arming,
@@ -94,7 +97,7 @@ public record UntriggeredWrites(Blueprint blueprint) {
                                 "wasUnwatched",
                                 isNewStore ? blueprint.template().render("move/move_loads#was_unwatched") : "false")
                         .render("codegen/capture/bypasses#after_arming"),
-                "");
+                isNewStore ? loads.render("move/move_loads#after_arming") + "\n" : "");
     }
 
     /** Adds the queries that tell which tables, and which layouts, have changed unmirrored. */

@@ -137,7 +137,8 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
     /** Adds the queries of move_loads.sql. */
     public static SqlTemplate withLoads(SqlTemplate names) {
         SqlTemplate marks = UntriggeredWrites.withSides(names);
-        return marks.with("uncarried", marks.render("move/move_loads#uncarried"));
+        return marks.with("uncarried", marks.render("move/move_loads#uncarried"))
+                .with("hasEvidence", marks.render("move/move_loads#has_evidence"));
     }
 
     private String outbox() {

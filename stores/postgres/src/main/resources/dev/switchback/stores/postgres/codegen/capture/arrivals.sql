@@ -37,6 +37,36 @@ BEGIN
   END LOOP;
 END $switchback$;
 
+-- name: was_always_captured
+-- Whether each row of the partition has been written through our trigger, and so has landed. Attaching a table alters each of its
+-- columns, but not the system's, so one that was created as a partition has both from one command. Likewise a trigger that nobody has
+-- turned off is no later than its dependencies.
+NOT EXISTS (
+  SELECT FROM unnest(present.line) member
+  WHERE NOT EXISTS (SELECT FROM ${code}.agreed WHERE kind = 'partition' AND to_regclass(name) = member)
+    AND NOT EXISTS (SELECT FROM pg_attribute own JOIN pg_attribute built_in USING (attrelid)
+                    WHERE attrelid = member AND own.attinhcount > 0 AND NOT own.attisdropped AND built_in.attnum = -1
+                      AND own.xmin = built_in.xmin AND own.cmin = built_in.cmin))
+AND EXISTS (
+  SELECT FROM pg_trigger g JOIN pg_depend d ON (d.classid, d.objid, d.refclassid) = (g.tableoid, g.oid, 'pg_proc'::regclass)
+  WHERE (g.tgrelid, g.tgname, g.tgenabled) = (present.id, 'switchback_row', 'A') AND g.xmin = d.xmin AND g.cmin::text::bigint <= d.cmin::text::bigint)
+
+-- name: note_captured
+-- In a move, just before the partitions are covered. That turns the row trigger off, and from then on their marks tell of a load.
+DO $switchback$ BEGIN
+  IF to_regclass(${moveName} || '.captured_partitions') IS NULL THEN
+    RETURN;
+  END IF;
+  DELETE FROM ${move}.captured_partitions WHERE NOT EXISTS (SELECT FROM pg_trigger WHERE oid = row_trigger);
+  INSERT INTO ${move}.captured_partitions
+  SELECT seen.oid
+  FROM (${members}) m JOIN pg_trigger seen ON (seen.tgrelid, seen.tgname, seen.tgenabled) = (m.oid, 'switchback_row', 'A')
+  JOIN ${state}.arrivals a ON (a.partition, a.seen_with) = (m.oid, concat_ws(' ', seen.oid, seen.xmin)),
+    LATERAL (SELECT m.oid, ARRAY(SELECT relid::oid FROM pg_partition_ancestors(m.oid) WHERE relid <> m.root)) present(id, line)
+  WHERE m.ours AND (NOT a.pending OR ${wasAlwaysCaptured})
+  ON CONFLICT DO NOTHING;
+END $switchback$;
+
 -- name: forget
 DELETE FROM ${state}.arrivals;
 
