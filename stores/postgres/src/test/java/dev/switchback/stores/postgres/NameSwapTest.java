@@ -265,11 +265,12 @@ class NameSwapTest {
     void whatNoAmendmentCarriesKeepsTheNameUntilTheMigrationIsRemoved() throws SQLException {
         rig.migrate(rig.draft(WIDEN)).database.alter("""
                 ALTER TABLE orders ADD token uuid NOT NULL DEFAULT gen_random_uuid() UNIQUE;
-                ALTER TABLE orders ADD twice integer GENERATED ALWAYS AS (total * 2) STORED; ALTER TABLE orders RENAME total TO due""");
+                ALTER TABLE orders ADD twice integer GENERATED ALWAYS AS (total * 2) STORED; ALTER TABLE orders RENAME total TO due;
+                ALTER TABLE orders ADD total integer""");
         String rows = "SELECT concat(due, token, twice) FROM orders ORDER BY id";
         List<String> before = rig.database.texts(rows);
 
-        assertThatThrownBy(rig::rollBack).hasMessageContaining("twice must allow NULL");
+        assertThatThrownBy(rig::rollBack).hasMessageContaining("total was renamed");
         assertThat(keyType(rig)).isEqualTo("bigint");
 
         assertThat(keyType(rig.discard())).isEqualTo("integer");

@@ -295,8 +295,11 @@ final class Rig implements AutoCloseable {
     }
 
     Rig discard() {
-        order(Stage.ACTIVE, MigrationOrders.Stage.DISCARDING, layout);
-        return order(Stage.ACTIVE, null, layout);
+        return removeNewTables().order(Stage.ACTIVE, null, layout);
+    }
+
+    Rig removeNewTables() {
+        return order(Stage.ACTIVE, MigrationOrders.Stage.DISCARDING, layout);
     }
 
     Rig contract() {

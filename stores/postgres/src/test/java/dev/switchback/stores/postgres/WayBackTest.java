@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Json;
@@ -15,7 +16,9 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whatever is done to a table while it has an old one's name, a rollback ends and keeps it. */
 class WayBackTest {
@@ -80,6 +83,7 @@ class WayBackTest {
                 "ALTER TABLE orders RENAME CONSTRAINT orders_pkey TO pk; ALTER TABLE orders RENAME CONSTRAINT once TO uq; ALTER INDEX by_status RENAME TO ix",
                 "ALTER TABLE orders DROP CONSTRAINT orders_pkey, ADD CONSTRAINT pk PRIMARY KEY (id) INCLUDE (total)",
                 "ALTER TABLE orders ADD token uuid NOT NULL DEFAULT gen_random_uuid() UNIQUE, ADD seen date DEFAULT current_date, ADD n serial, ADD m int GENERATED ALWAYS AS IDENTITY",
+                "ALTER TABLE orders ADD cut int; UPDATE orders SET cut = 2; ALTER TABLE orders ADD net int GENERATED ALWAYS AS (total - cut) STORED NOT NULL UNIQUE",
                 "REVOKE ALL ON switchbacknew_things.orders FROM application"
             })
     void noSuchChangeBarsTheWayBackOrForth(String change) throws SQLException {
@@ -94,6 +98,97 @@ class WayBackTest {
         rig.database.write("UPDATE orders SET total = total");
 
         assertThat(rig.verify().cutOver().database.texts(DEFINITIONS)).isEqualTo(changed);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "ALTER TABLE orders RENAME TO sales | sales | id | ALTER TABLE sales RENAME TO orders",
+                "ALTER TABLE orders RENAME id TO no | orders | no | ALTER TABLE orders RENAME no TO id",
+                "ALTER TABLE orders RENAME TO sales; ALTER TABLE sales RENAME id TO no; CREATE VIEW orders AS SELECT no AS id, status, total FROM sales"
+                        + "| orders | id | DROP VIEW orders; ALTER TABLE sales RENAME no TO id; ALTER TABLE sales RENAME TO orders",
+                "CREATE SCHEMA shop; GRANT USAGE ON SCHEMA shop TO PUBLIC; ALTER TABLE orders SET SCHEMA shop | shop.orders | id | ALTER TABLE shop.orders SET SCHEMA public"
+            })
+    void theOldTableTakesTheNamesThatTheNewOneWasGiven(String rename, String table, String key, String undo)
+            throws SQLException {
+        rig.database.alter("""
+                CREATE TABLE refunds (sale bigint REFERENCES orders); INSERT INTO refunds VALUES (1);
+                CREATE TABLE notes (note text PRIMARY KEY); ALTER TABLE orders ADD FOREIGN KEY (note) REFERENCES notes""");
+        rig.migrate(rig.draft(WIDEN)).database.alter(rename + "; GRANT ALL ON " + table + " TO application");
+        String insert = "INSERT INTO %s (%s, status) VALUES (%d, 'paid')";
+        rig.database.write(insert.formatted(table, key, 2));
+        rig.look();
+
+        rig.rollBack().database.write(insert.formatted(table, key, 3));
+
+        assertThat(rig.database.texts(
+                        "SELECT %s || ' ' || pg_typeof(%1$s) FROM %s WHERE status = 'paid'".formatted(key, table)))
+                .containsExactlyInAnyOrder("2 integer", "3 integer");
+        assertThat(
+                        rig.database.texts(
+                                "SELECT convalidated FROM pg_constraint WHERE conname IN ('refunds_sale_fkey', 'orders_note_fkey')"))
+                .containsExactly("t", "t");
+        rig.database.alter(undo);
+        assertThat(rig.verify().cutOver().database.texts("SELECT id FROM orders WHERE status = 'paid'"))
+                .containsExactlyInAnyOrder("2", "3");
+        assertThat(keyType()).isEqualTo("bigint");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "ALTER TABLE sales ADD colour text; UPDATE sales SET colour = 'red'"})
+    void aRenamedTablesMigrationCanBeRemoved(String change) throws SQLException {
+        rig.migrate(rig.draft(WIDEN)).database.alter("ALTER TABLE orders RENAME TO sales;" + change);
+        String rows = "SELECT s::text FROM sales s ORDER BY id";
+        List<String> before = rig.database.texts(rows);
+
+        assertThat(rig.removeNewTables().database.texts(rows)).isEqualTo(before);
+        assertThat(rig.mirror()).isNull();
+        assertThat(rig.database.texts("SELECT pg_typeof(id) FROM sales")).containsOnly("integer");
+        rig.database.write(
+                "INSERT INTO sales (id, status) VALUES (2, 'new'); UPDATE sales SET total = 3; DELETE FROM sales");
+        assertThat(rig.release().database.tables()).containsExactlyInAnyOrder("public.sales", "public.visits");
+    }
+
+    @Test
+    void aRenameHidesNoLoadFromTheWayBack() throws SQLException {
+        rig.migrate(rig.draft(WIDEN))
+                .database
+                .alter("ALTER TABLE orders RENAME TO sales;" + load("sales", "total = 5"));
+
+        assertThatThrownBy(rig::discard).hasMessageContaining("earlier name");
+
+        rig.database.alter("ALTER TABLE sales RENAME TO orders");
+        assertThat(rig.upgrade().database.texts("SELECT total || ' ' || pg_typeof(id) FROM orders"))
+                .containsOnly("5 integer");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aLoadIsCarriedBesideARename() throws SQLException {
+        rig.migrate(rig.draft(WIDEN))
+                .database
+                .alter("ALTER TABLE orders RENAME TO sales;" + load("sales", "total = 5"));
+
+        assertThatCode(rig::rollBack).doesNotThrowAnyException();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void soIsAnAddedColumn() throws SQLException {
+        rig.migrate(rig.draft(WIDEN))
+                .database
+                .alter("ALTER TABLE orders RENAME TO sales; ALTER TABLE sales ADD colour text");
+
+        assertThatCode(rig::rollBack).doesNotThrowAnyException();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aMigrationIsRemovedThoughItsKeyIsRenamed() throws SQLException {
+        rig.migrate(rig.draft(WIDEN)).database.alter("ALTER TABLE orders RENAME id TO no");
+
+        assertThatCode(rig::removeNewTables).doesNotThrowAnyException();
     }
 
     @Test

@@ -53,6 +53,7 @@ public record Alteration(
      *
      * @param inOldStore true throughout a migration within one store
      * @param filler where no constant default tells what the rows that exist hold: what they get until each is sent again
+     * @param generation the clause of a generated column
      */
     public record AddedColumn(
             boolean inOldStore,
@@ -60,19 +61,27 @@ public record Alteration(
             Table.Column column,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            String filler) {
+            String filler,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String generation) {
         public AddedColumn(boolean inOldStore, String table, Table.Column column) {
-            this(inOldStore, table, column, null);
+            this(inOldStore, table, column, null, null);
+        }
+
+        public AddedColumn in(boolean oldStore, String other) {
+            return new AddedColumn(oldStore, other, column, filler, generation);
         }
 
         public AddedColumn bare() {
-            return new AddedColumn(inOldStore, table, column.bare(), filler);
+            return new AddedColumn(inOldStore, table, column.bare(), filler, generation);
         }
 
         public String statement() {
             String own = column.defaultValue();
             String first = filler == null ? own : filler;
             String add = "ALTER TABLE " + table + " ADD COLUMN IF NOT EXISTS " + column.definition()
+                    + (generation == null ? "" : " " + generation)
                     + (first == null ? "" : " DEFAULT " + first)
                     + (column.notNull() ? " NOT NULL;" : ";");
             return filler == null

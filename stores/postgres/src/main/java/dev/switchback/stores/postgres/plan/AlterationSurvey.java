@@ -383,7 +383,9 @@ final class AlterationSurvey {
                                 oldStore,
                                 each.relation(),
                                 Table.require(session, each.relation()).column(Objects.requireNonNull(each.now()))))
-                        .map(added -> withFiller(session, added))
+                        .map(added -> added.column().generated()
+                                ? withGeneration(session, added)
+                                : withFiller(session, added))
                         .toList(),
                 seen.inWords(),
                 seen.gainedRules(),
@@ -417,7 +419,16 @@ final class AlterationSurvey {
         String filler = column.notNull()
                 ? session.plainQuery(any, row -> row.getString(1)).getFirst()
                 : "NULL";
-        return new AddedColumn(true, added.table(), column, filler);
+        return new AddedColumn(true, added.table(), column, filler, null);
+    }
+
+    private AddedColumn withGeneration(Session session, AddedColumn added) {
+        String clause = session.texts(
+                        names.template().render("shard/changes#generation"),
+                        added.table(),
+                        added.column().name())
+                .getFirst();
+        return new AddedColumn(added.inOldStore(), added.table(), added.column(), null, clause);
     }
 
     private void refuseUnlessAdded(Changes.Column changed) {
@@ -435,8 +446,9 @@ final class AlterationSurvey {
         String label = added.table() + "." + column.name();
         boolean shared = request.move() == null && kept.containsKey(added.table());
         boolean startsBare = isOnEveryShard && hasABareTwin(added);
-        boolean plain = !column.generated()
-                && (startsBare || (!column.ownsSequence() && (added.filler() != null || startsAlike(column))));
+        boolean plain = column.generated()
+                ? request.move() == null && twins.containsKey(added.table())
+                : startsBare || (!column.ownsSequence() && (added.filler() != null || startsAlike(column)));
         if (!shared && !plain) {
             refusals.add(
                     CODE,
@@ -469,8 +481,8 @@ final class AlterationSurvey {
 
     private Optional<AddedColumn> twinOf(AddedColumn added) {
         return request.move() == null
-                ? Optional.ofNullable(twins.get(added.table())).map(twin -> new AddedColumn(true, twin, added.column()))
-                : Optional.of(new AddedColumn(!added.inOldStore(), added.table(), added.column(), added.filler()))
+                ? Optional.ofNullable(twins.get(added.table())).map(twin -> added.in(true, twin))
+                : Optional.of(added.in(!added.inOldStore(), added.table()))
                         .filter(_ -> kept.containsKey(added.table()));
     }
 

@@ -95,12 +95,12 @@ record WaitingRules(Session session, Replacement pair, List<Alteration.AddedColu
         String copy = ScratchTables.nameOf(waiting, schema);
         session.execute(
                 "SAVEPOINT trial; CREATE SCHEMA %s; CREATE TABLE %s (LIKE %s)".formatted(schema, copy, waiting.name()));
-        session.execute(Sql.lines(
-                added.stream()
-                        .filter(each -> each.table().equals(waiting.name()))
-                        .toList(),
-                each -> new Alteration.AddedColumn(true, copy, each.column()).statement()));
         try {
+            session.execute(Sql.lines(
+                    added.stream()
+                            .filter(each -> each.table().equals(waiting.name()))
+                            .toList(),
+                    each -> each.in(true, copy).statement()));
             String index = on(Table.require(session, copy), schema, rule).indexDefinition();
             if (index != null || rule.definition() != null) {
                 session.execute(index != null ? index : "ALTER TABLE " + copy + " ADD " + rule.definition());

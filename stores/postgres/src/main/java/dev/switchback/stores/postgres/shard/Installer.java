@@ -120,7 +120,7 @@ public final class Installer {
         }
         Installed from = installed;
         if (isOfThisMigration(installed) && expansion != null && isRollingBack(installed)) {
-            wayBack.carryRows(dataset, attempt);
+            wayBack.carryRows(installed, dataset, attempt);
         }
         if (expansion == null) {
             new UnvalidatedKeys(datasetShard).validate(installed);
@@ -190,7 +190,7 @@ public final class Installer {
     private boolean followFences(Installed installed) {
         NameSwap swap = new NameSwap(datasetShard, dataset, attempt);
         if (swap.isDue(installed)) {
-            if (installed.swapped() && !wayBack.prepare(dataset, attempt)) {
+            if (installed.swapped() && !wayBack.prepare(installed, dataset, attempt)) {
                 return false;
             }
             datasetShard.installed().filter(this::isOfThisMigration).ifPresent(swap::run);

@@ -199,6 +199,10 @@ public record Looker(DatasetShard datasetShard) {
     }
 
     private List<Blocker> inTheWayOfSwapping(Session session, Expansion expansion) {
+        if (!new Uncarried(session, datasetShard.names()).lostNames().isEmpty()) {
+            // That is a fault of its own.
+            return List.of();
+        }
         List<Blocker> blockers = TableSwapCheck.of(
                         session.begin(""), datasetShard.names(), expansion.replacements(), expansion)
                 .blockers();

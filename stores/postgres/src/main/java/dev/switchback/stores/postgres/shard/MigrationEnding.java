@@ -143,13 +143,18 @@ final class MigrationEnding {
         }
         // Also on a disk from a migration whose layout the orders no longer have.
         boolean swapsBack = canSwapBack(expansion);
-        List<String> locked = swapsBack ? TableSwap.toLock(datasetShard, before.tables(), expansion) : before.tables();
-        datasetShard.stepFrom(before, locked, LockMode.EVERYONE, session -> {
+        EarlierNames earlier = new EarlierNames(datasetShard, before, attempt);
+        List<String> known = swapsBack && !earlier.differForATable()
+                ? TableSwap.toLock(datasetShard, before.tables(), expansion)
+                : earlier.presentTables();
+        datasetShard.stepFrom(before, known, LockMode.EVERYONE, session -> {
+            String renames = earlier.giveToTables(session);
             KeptRows salvage = new KeptRows(datasetShard.names(), before);
             if (swapsBack) {
                 List<String> going = expansion.newTables().stream()
                         .map(Staging.traded(expansion.replacements())::of)
                         .toList();
+                List<String> locked = TableSwap.toLock(session, datasetShard.names(), before.tables(), expansion);
                 TableSwap.run(session, datasetShard, locked, attempt, expansion, () -> {
                     session.execute(salvage.ofRowsIn(going));
                     String late = new LateChanges(session, datasetShard.names(), expansion.replacements()).statements();
@@ -179,7 +184,8 @@ final class MigrationEnding {
                     + dropBallast()
                     + template.render("shard/shard#forget_flagged")
                     + forgetMirror(old)
-                    + code.seal());
+                    + code.seal()
+                    + renames);
         });
     }
 

@@ -78,19 +78,26 @@ record NameSwap(DatasetShard datasetShard, DatasetOrders orders, LockAttempt att
         Expansion expansion = Objects.requireNonNull(installed.expansion());
         OlderSnapshots.requireNone(datasetShard, installed);
         new SwappedRights(installed.tables()).requireNoOpenChange(datasetShard);
-        List<String> locked = TableSwap.toLock(datasetShard, installed.tables(), expansion);
-        datasetShard.stepFrom(installed, locked, LockMode.EVERYONE, session -> {
+        EarlierNames earlier = new EarlierNames(datasetShard, installed, attempt);
+        boolean renamed = expansion.swapped() && earlier.differ();
+        List<String> known =
+                renamed ? earlier.presentTables() : TableSwap.toLock(datasetShard, installed.tables(), expansion);
+        datasetShard.stepFrom(installed, known, LockMode.EVERYONE, session -> {
             if (due(installed, session.records(template().render("shard/shard#routes"), Route.class))
                     .isPresent()) {
-                swap(session, installed, expansion, locked);
+                new UnvalidatedKeys(datasetShard).interrupt(session);
+                String renames = renamed ? earlier.giveToAll(session) : "";
+                List<String> locked = renamed
+                        ? TableSwap.toLock(session, datasetShard.names(), installed.tables(), expansion)
+                        : known;
+                swap(session, installed, expansion, locked, renames);
             }
         });
     }
 
-    private void swap(Session session, Installed installed, Expansion expansion, List<String> locked) {
+    private void swap(Session session, Installed installed, Expansion expansion, List<String> locked, String renames) {
         Names names = datasetShard.names();
         CodeVersion stamp = CodeVersion.read(session, names);
-        new UnvalidatedKeys(datasetShard).interrupt(session);
         datasetShard.keepFromAltering(session, locked, attempt);
         requireFit(session, expansion, stamp);
         TableSwapCheck.of(session, names, expansion.replacements(), expansion).require();
@@ -129,7 +136,8 @@ record NameSwap(DatasetShard datasetShard, DatasetOrders orders, LockAttempt att
                 tellIndexes,
                 template.render("shard/swap#settle"),
                 code.seal(),
-                spent.setAside(session)));
+                spent.setAside(session),
+                renames));
         boolean insists = expansion.swapped() && attempt.number() >= POLITE_TURNS;
         commit(session, swap, locked, statements, (insists ? attempt.insisting() : attempt).patience());
         spent.empty(session);

@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres.shard;
 
+import dev.switchback.stores.postgres.catalog.DeferredDrops;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Replacement;
 import dev.switchback.stores.postgres.sql.Names;
@@ -45,6 +46,8 @@ record SwappedIdentity(
                 .with("table", table)
                 .with("spare", spare)
                 .with("holder", holder)
+                .with("scrap", holder)
+                .with("dropScrap", DeferredDrops.dropSchemas(holder))
                 .with("owner", owner)
                 .with("waiting", pair.staged())
                 .with("column", column)
@@ -53,13 +56,15 @@ record SwappedIdentity(
                 .with("most", most);
         return new TableSwap.Sequence(
                 sequence,
-                exchanging(template, holder, table).render("shard/swap_identity#release"),
-                exchanging(template, table, holder).render("shard/swap_identity#take"));
+                exchanging(template, 1, holder, table).render("shard/swap_identity#release"),
+                exchanging(template, 3, table, holder).render("shard/swap_identity#take"));
     }
 
-    private SqlTemplate exchanging(SqlTemplate template, String taker, String giver) {
-        String both = give(template, unqualified, taker) + "\n" + give(template, template.get("spare"), giver);
-        return template.with("exchange", template.with("giveBoth", both).render("shard/swap_identity#exchange"));
+    private SqlTemplate exchanging(SqlTemplate template, int turn, String taker, String giver) {
+        return template.with(
+                "exchange",
+                give(template.with("turn", turn), unqualified, taker) + "\n"
+                        + give(template.with("turn", turn + 1), template.get("spare"), giver));
     }
 
     private static String give(SqlTemplate base, String given, String taker) {

@@ -97,9 +97,13 @@ record TableSwap(
             return tables;
         }
         try (Session session = datasetShard.server().brief()) {
-            return read(session.begin(""), datasetShard.names(), expansion.replacements(), expansion)
-                    .withNeighbours(tables);
+            return toLock(session.begin(""), datasetShard.names(), tables, expansion);
         }
+    }
+
+    /** The same, as this transaction sees them. */
+    static List<String> toLock(Session session, Names names, List<String> tables, Expansion expansion) {
+        return read(session, names, expansion.replacements(), expansion).withNeighbours(tables);
     }
 
     private static boolean hasConstraint(Session session, @Nullable String table, String name) {

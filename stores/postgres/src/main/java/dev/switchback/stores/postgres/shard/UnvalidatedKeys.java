@@ -30,6 +30,12 @@ record UnvalidatedKeys(DatasetShard datasetShard) {
                         .render("shard/replace#remember_statistics");
     }
 
+    /** The statement for a table that is renamed after its swap. */
+    static String follow(Names names, String was, String now) {
+        return "UPDATE %s SET relation = %s WHERE relation = %s;"
+                .formatted(list(names), Sql.literal(now), Sql.literal(was));
+    }
+
     /** For their tables and names. */
     static String query(Session session, Names names) {
         return exist(session, names) ? "SELECT relation, name FROM " + list(names) : "SELECT '', ''";

@@ -15,6 +15,7 @@ import dev.switchback.stores.postgres.codegen.capture.Partitions;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.CodeVersion;
 import dev.switchback.stores.postgres.model.FactKey;
+import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Refusals;
 import dev.switchback.stores.postgres.sql.Sql;
@@ -44,24 +45,41 @@ public record WayBack(DatasetShard datasetShard, Function<DatasetOrders, Inspect
     }
 
     /** False if the migration is being removed, and the tables have changed in a way that only {@link LateChanges} carries. */
-    boolean prepare(DatasetOrders orders, LockAttempt attempt) {
+    boolean prepare(Installed installed, DatasetOrders orders, LockAttempt attempt) {
         MigrationOrders migration = Objects.requireNonNull(orders.migration());
-        ask(Uncarried::lostNames).stream().findAny().ifPresent(table -> {
-            throw ProblemException.refused(
-                    "schema_changed",
-                    table + " was renamed or dropped",
-                    "give it that name again until the rollback has ended");
-        });
-        carryValues();
-        Refusals.throwIfAny(repair(orders, attempt).stream().toList());
+        EarlierNames earlier = new EarlierNames(datasetShard, installed, attempt);
+        boolean tableRenamed = earlier.differForATable();
+        if (tableRenamed) {
+            if (askUnder(earlier, WayBack::lacksRows)) {
+                throw ProblemException.refused(
+                        "schema_changed",
+                        "a table was renamed, and some of its rows have yet to reach the old one",
+                        "give it its earlier name until the rollback has ended");
+            }
+        } else {
+            ask(Uncarried::lostNames).stream().findAny().ifPresent(table -> {
+                throw ProblemException.refused(
+                        "schema_changed",
+                        table + " was renamed or dropped",
+                        "give it that name again until the rollback has ended");
+            });
+            carryValues();
+            Refusals.throwIfAny(repair(orders, attempt).stream().toList());
+        }
         try {
             try (Session session = datasetShard.server().background()) {
                 session.execute(datasetShard.names().template().render("shard/way_back#agree_to_overwritten"));
                 DeferredDrops.requireDrops(session, datasetShard.names());
             }
-            new RenamedColumns(datasetShard, orders, migration).carry(attempt);
-            amend(orders, migration, attempt);
-            requireEveryDefinition();
+            if (!tableRenamed) {
+                new RenamedColumns(datasetShard, orders, migration).carry(attempt);
+            }
+            if (earlier.differ()) {
+                requireOnlyRenames(earlier, migration);
+            } else {
+                amend(orders, migration, attempt);
+                requireEveryDefinition();
+            }
         } catch (ProblemException refused) {
             if (migration.stage() != MigrationOrders.Stage.DISCARDING) {
                 throw refused;
@@ -76,9 +94,14 @@ public record WayBack(DatasetShard datasetShard, Function<DatasetOrders, Inspect
      * Before the slices are handed back, or their reads would go back too. A layout that someone has broken cannot be read, and
      * must not bar the way out of it.
      */
-    void carryRows(DatasetOrders orders, LockAttempt attempt) {
+    void carryRows(Installed installed, DatasetOrders orders, LockAttempt attempt) {
         try (Session session = datasetShard.server().brief()) {
             OpenLoads.requireNone(session, datasetShard.names());
+        }
+        EarlierNames earlier = new EarlierNames(datasetShard, installed, attempt);
+        // A table's marks are kept by its name, so a renamed one looks as if it had been loaded.
+        if (earlier.differForATable() && askUnder(earlier, Uncarried::rows) == Uncarried.Rows.NONE) {
+            return;
         }
         Optional<Blocker> refused = Optional.empty();
         try {
@@ -121,6 +144,30 @@ public record WayBack(DatasetShard datasetShard, Function<DatasetOrders, Inspect
         }
     }
 
+    /** An amendment takes many transactions, and would need the earlier names in all of them. */
+    private void requireOnlyRenames(EarlierNames earlier, MigrationOrders migration) {
+        List<String> left = askUnder(
+                earlier,
+                lacks -> CodeVersion.read(lacks.session(), lacks.names()).hasYetToFinish(migration.amendment())
+                        ? List.of("an amendment")
+                        : lacks.definitions().stream().map(FactKey::label).toList());
+        if (!left.isEmpty()) {
+            throw ProblemException.refused(
+                    "schema_changed",
+                    "while a table or a column is renamed, the old tables cannot be given " + String.join(", ", left),
+                    "run rollback --all, or undo the rename until the rollback has ended");
+        }
+    }
+
+    private static boolean lacksRows(Uncarried lacks) {
+        return lacks.rows() != Uncarried.Rows.NONE || areValuesDue(lacks.session(), lacks.names());
+    }
+
+    private static boolean areValuesDue(Session session, Names names) {
+        return (CodeVersion.read(session, names).valuesOwed() && OwedValues.areDue(session, names))
+                || AttachedPartitions.areDue(session, names);
+    }
+
     private void requireEveryDefinition() {
         List<FactKey> left = ask(Uncarried::definitions);
         if (!left.isEmpty()) {
@@ -140,9 +187,7 @@ public record WayBack(DatasetShard datasetShard, Function<DatasetOrders, Inspect
             // A chunk at a time.
         }
         try (Session session = datasetShard.server().brief()) {
-            Names names = datasetShard.names();
-            if ((CodeVersion.read(session, names).valuesOwed() && OwedValues.areDue(session, names))
-                    || AttachedPartitions.areDue(session, names)) {
+            if (areValuesDue(session, datasetShard.names())) {
                 throw StoreException.notReady("some values have yet to reach the old tables");
             }
         }
@@ -196,6 +241,18 @@ public record WayBack(DatasetShard datasetShard, Function<DatasetOrders, Inspect
             // The store keeps the progress.
         }
         mirror.finishRound();
+    }
+
+    /** The session's end takes the renames back. */
+    private <T> T askUnder(EarlierNames earlier, Function<Uncarried, T> question) {
+        try (Session session = datasetShard.server().background()) {
+            earlier.giveToAll(session.begin(""));
+            return question.apply(new Uncarried(session, datasetShard.names()));
+        } catch (StoreException e) {
+            throw e.kind() == StoreException.Kind.CONTENDED
+                    ? e.heldUpBy(datasetShard.holders(earlier.presentTables(), DatasetShard.LockMode.EVERYONE))
+                    : e;
+        }
     }
 
     private <T> T ask(Function<Uncarried, T> question) {

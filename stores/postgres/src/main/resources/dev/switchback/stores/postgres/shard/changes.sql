@@ -90,6 +90,10 @@ FROM (SELECT ?::jsonb) given(t)
 -- name: renamed_columns
 SELECT relation, was, now FROM ${code}.changed_columns WHERE now <> was AND (relation, was, type) IN (${notedColumns})
 
+-- name: generation
+SELECT format('GENERATED ALWAYS AS (%s) %s', pg_get_expr(adbin, adrelid), CASE attgenerated WHEN 's' THEN 'STORED' ELSE 'VIRTUAL' END)
+FROM pg_attribute JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum) WHERE attrelid = ?::regclass AND attname = ?
+
 -- name: agreed_columns
 SELECT holder, name, definition FROM ${code}.agreed WHERE kind = 'column'
 

@@ -18,6 +18,22 @@ ORDER BY 1, 2, 3
 -- name: lost_names
 SELECT r ->> 'table' FROM ${state}.state, jsonb_array_elements(expansion -> 'replacements') r WHERE to_regclass(r ->> 'table') IS NULL
 
+-- name: renamed_tables
+-- Our view of a table has followed it.
+WITH moved AS (
+  SELECT DISTINCT d.refobjid AS id, listed.name, parse_ident(listed.name) AS parts
+  FROM ${state}.state, unnest(tables) WITH ORDINALITY listed(name, place) JOIN (${pins}) p ON pinned = (place - 1)::text
+       JOIN pg_rewrite r ON r.ev_class = p.oid
+       JOIN pg_depend d ON (d.classid, d.objid, d.refclassid) = (r.tableoid, r.oid, 'pg_class'::regclass) AND d.refobjid <> p.oid
+  WHERE d.refobjid IS DISTINCT FROM to_regclass(listed.name) AND listed.name <> ALL (${newTables}))
+SELECT c.relnamespace::regnamespace AS schema, quote_ident(c.relname) AS name,
+       quote_ident(earlier_schema) AS earlier_schema, quote_ident(earlier_name) AS earlier_name, ours
+FROM (SELECT id, parts[1], parts[2], true FROM moved
+      UNION ALL
+      SELECT taker, parts[1], 'switchback hides ' || taker::oid, false FROM moved, to_regclass(name) taker
+      WHERE taker NOT IN (SELECT id FROM moved)) m(id, earlier_schema, earlier_name, ours)
+JOIN pg_class c ON c.oid = m.id ORDER BY c.oid
+
 -- name: agree_to_overwritten
 -- The swap gives the waiting tables these as the named ones have them, so it does not matter what they have now.
 SELECT ${code}.agree(json_agg(r)) FROM (
