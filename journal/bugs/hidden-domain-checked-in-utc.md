@@ -12,7 +12,8 @@ So a routed write took what plain SQL refuses, and refused what it takes. The te
 | Read the body in the user's zone | A time with no offset would change its meaning. |
 | Give each time its offset first, and then read in the user's zone | Taken, and only where a record hides a domain. A parcel's times have offsets already. |
 
-Left: a composite that a body gives as one string is read wholly in the user's zone.
+A composite that a body gave as one string was at first still read wholly in the user's zone. `literal_with_offsets` now splits such a literal, and those of arrays and ranges,
+and rewrites only the parts that hold a time. Turning it into a JSON object was rejected: a `jsonb` field would become a JSON string, and an array would lose its bounds.
 
 ## Test
-`OwnZoneTest`: in a field, an array and a further table, and through a move.
+`OwnZoneTest`: in a field, an array and a further table, as one string, and through a move.

@@ -20,7 +20,6 @@ class PlainSqlIT extends QuillmarkScenario {
         SqlApplication oldVersion = application("""
                 UPDATE employees SET pay_history = jsonb_set(pay_history, '{0,gross}', to_jsonb((pay_history #> '{0,gross}')::numeric + 1))
                 WHERE id =""");
-        oldVersion.awaitCommits(20);
         start("--wait");
         assertThatThrownBy(() -> sql.run("DELETE FROM pay_periods WHERE employee_id = " + ANN))
                 .hasMessageContaining("closed");
@@ -29,10 +28,7 @@ class PlainSqlIT extends QuillmarkScenario {
                 .as("failures while it was the only version")
                 .isZero();
 
-        oldVersion.expectWritersOfTheOtherLayout();
         SqlApplication newVersion = application("UPDATE pay_periods SET gross = gross + 1 WHERE employee_id =");
-        newVersion.expectWritersOfTheOtherLayout();
-        newVersion.awaitCommits(20);
         for (String step : List.of("verify", "rollback", "verify", "cutover", "verify", "approve")) {
             run(step);
             oldVersion.awaitCommits(20);
@@ -84,6 +80,9 @@ class PlainSqlIT extends QuillmarkScenario {
     }
 
     private SqlApplication application(String incrementOfId) {
-        return closedAtTheEnd(new SqlApplication(cluster.shards(), n -> incrementOfId + " " + (ANN + n % COUNTERS)));
+        SqlApplication application =
+                closedAtTheEnd(new SqlApplication(cluster.shards(), n -> incrementOfId + " " + (ANN + n % COUNTERS)));
+        application.awaitCommits(20);
+        return application;
     }
 }

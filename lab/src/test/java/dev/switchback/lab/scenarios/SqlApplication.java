@@ -15,7 +15,6 @@ final class SqlApplication implements AutoCloseable {
     private final AtomicLong retries = new AtomicLong();
     private final List<CompletableFuture<Void>> connections = new ArrayList<>();
     private volatile boolean stopped;
-    private volatile boolean besideOtherLayout;
 
     /** {@code statement} gets a number that is never used again, and that modulo the shards is the shard's own. */
     SqlApplication(DirectShards shards, LongFunction<String> statement) {
@@ -29,11 +28,6 @@ final class SqlApplication implements AutoCloseable {
                 }
             }));
         }
-    }
-
-    /** The manual tells a writer that meets one of the other layout to retry on 40P01 too. */
-    void expectWritersOfTheOtherLayout() {
-        besideOtherLayout = true;
     }
 
     long retries() {
@@ -65,8 +59,7 @@ final class SqlApplication implements AutoCloseable {
             session.run(sql);
             commits.incrementAndGet();
         } catch (SqlSession.Failure failure) {
-            if (!failure.getMessage().startsWith(SqlSession.SERIALIZATION_FAILURE)
-                    && !(besideOtherLayout && failure.getMessage().startsWith("40P01"))) {
+            if (!failure.getMessage().startsWith(SqlSession.SERIALIZATION_FAILURE)) {
                 throw failure;
             }
             retries.incrementAndGet();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.spec.Plan;
+import dev.switchback.stores.postgres.sql.Sql;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -103,6 +104,8 @@ class OwnZoneTest {
     @ValueSource(
             strings = {
                 "{\"slot\": {\"at\": \"%s\"}}",
+                "{\"slot\": \"(%s)\"}",
+                "{\"spare\": \"{NULL, (%s)}\"}",
                 "{\"spare\": [{\"at\": \"%s\"}]}",
                 "{\"stops\": [{\"n\": 1, \"slot\": {\"at\": \"%s\"}}]}"
             })
@@ -114,6 +117,26 @@ class OwnZoneTest {
             assertThat(rig.patch("1", "{}").record()).contains("2026-03-02T21:00:00+00:00");
             assertThatThrownBy(() -> rig.put("2", body.formatted("2026-03-02T05:00:00-05:00")))
                     .hasMessageContaining("office_time");
+        }
+    }
+
+    @Test
+    void aCompositeInOneStringReadsAsPlainSqlReadsItInUtc() throws SQLException {
+        String schema = SLOTS + """
+                CREATE TYPE hours AS RANGE (subtype = office_time);
+                CREATE TYPE day AS (note text, slots slot[], doc jsonb, blank text, open hours, all_open hours_multirange, at office_time);
+                ALTER TABLE visits ADD day day;""";
+        String literal = """
+                 ("a, ""b"" \\\\ (c)","[2:3]={(2026-03-02T21:00),NULL}","{""a"": 1}","",\
+                "[2026-03-02 15:00,""2026-03-02 21:00"")","{[2026-03-02 15:00,), empty}",2026-03-02" "21:00) """;
+        try (Rig rig = new Rig(schema + zoned("DATABASE", "America/New_York"), TABLES).adopt()) {
+            rig.put("1", Json.MAPPER.createObjectNode().put("day", literal).toString());
+            rig.database.alter("ALTER DOMAIN office_time DROP CONSTRAINT office_time_check");
+
+            rig.database.alter("SET timezone = 'UTC'; INSERT INTO visits (id, day) VALUES (2, %s)"
+                    .formatted(Sql.literal(literal)));
+            assertThat(rig.database.texts("SELECT DISTINCT day::text FROM visits"))
+                    .hasSize(1);
         }
     }
 

@@ -97,6 +97,47 @@ EXCEPTION WHEN ${dataErrors} THEN
         ${reasonOfError});
 END $switchback$;
 
+-- A session looks for a deadlock once, when it has waited for deadlock_timeout, and is itself the victim of any that it finds.
+-- Whether one that has yet to look could find the caller in a lock's queue, if that joined it now.
+CREATE FUNCTION ${code}.could_end_a_waiter() RETURNS boolean LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _due interval := current_setting('deadlock_timeout')::interval;
+  _slack interval := _due * 0.2;
+BEGIN
+  RETURN EXISTS (
+    WITH held AS MATERIALIZED (TABLE pg_locks)
+    SELECT FROM held, coalesce(waitstart, clock_timestamp()) began
+    WHERE NOT granted AND began + _due + _slack > clock_timestamp()
+      AND (began + _due - _slack < clock_timestamp() + current_setting('lock_timeout')::interval
+           OR transactionid IN (SELECT transactionid FROM held WHERE granted AND pid = pg_backend_pid())));
+END $switchback$;
+
+-- As lock_roots, for a writer that may close a cycle. While that could end another, it asks again and again instead of queueing.
+CREATE FUNCTION ${code}.lock_roots_yielding(_keys ${code}.key[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+#variable_conflict use_column
+DECLARE
+  k ${code}.key;
+  _until timestamptz;
+BEGIN
+  FOREACH k IN ARRAY _keys LOOP
+    _until := NULL;
+    LOOP
+      PERFORM FROM ${root} t WHERE ${rootMatches} FOR NO KEY UPDATE SKIP LOCKED;
+      EXIT WHEN FOUND;
+      EXIT WHEN NOT EXISTS (SELECT FROM ${root} t WHERE ${rootMatches});
+      IF _until IS NULL AND NOT ${code}.could_end_a_waiter() THEN
+        PERFORM FROM ${root} t WHERE ${rootMatches} FOR NO KEY UPDATE;
+        EXIT;
+      END IF;
+      _until := coalesce(_until, clock_timestamp() + current_setting('lock_timeout')::interval);
+      IF clock_timestamp() > _until THEN
+        RAISE lock_not_available;
+      END IF;
+      PERFORM pg_sleep(0.002);
+    END LOOP;
+  END LOOP;
+END $switchback$;
+
 -- A writer of the new tables already holds their rows when it gets here, which is the wrong order, so it yields
 -- before the server's deadlock check would pick a victim. A write that is only noted claims its records at once, and is mirrored later.
 CREATE FUNCTION ${code}.new_layout_written(_keys ${code}.key[], _claim boolean DEFAULT true, _mirror boolean DEFAULT true)
@@ -106,7 +147,7 @@ DECLARE
   _ignored text := ${code}.lock_tables();
 BEGIN
   IF _claim THEN
-    _ignored := ${code}.lock_roots(_keys);
+    _ignored := ${code}.lock_roots_yielding(_keys);
     _ignored := ${code}.bump(_keys, 1);
   END IF;
   IF NOT _mirror THEN
