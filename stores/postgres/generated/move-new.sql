@@ -241,7 +241,7 @@ CREATE DOMAIN switchbacksql_leave_requests.latch AS boolean
 
 CREATE FUNCTION switchback_leave_requests.is_at_home(token text) RETURNS boolean
     LANGUAGE sql STABLE
-    AS $$SELECT '"switchback_leave_requests".boot'::pg_catalog.regclass::pg_catalog.oid OPERATOR(pg_catalog.=) 17155::pg_catalog.oid AND token OPERATOR(pg_catalog.<>) '' AND pg_catalog.starts_with(pg_catalog.pg_relation_filepath('"switchback_leave_requests".boot'), 'base/13573/')$$;
+    AS $$SELECT '"switchback_leave_requests".boot'::pg_catalog.regclass::pg_catalog.oid OPERATOR(pg_catalog.=) 17158::pg_catalog.oid AND token OPERATOR(pg_catalog.<>) '' AND pg_catalog.starts_with(pg_catalog.pg_relation_filepath('"switchback_leave_requests".boot'), 'base/13573/')$$;
 
 CREATE FUNCTION switchback_leave_requests.leave_home() RETURNS trigger
     LANGUAGE plpgsql SECURITY DEFINER
@@ -3830,6 +3830,40 @@ BEGIN
     INSERT INTO "switchbackmv_leave_requests".writers VALUES (_who, clock_timestamp());
   END IF;
 END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.literal_with_offsets(_literal text, _of pg_type) RETURNS text
+    LANGUAGE plpgsql STABLE
+    AS $_$
+DECLARE
+  _is_array boolean := _of.typcategory = 'A';
+  _framed text[] := regexp_match(_literal, CASE WHEN _is_array THEN $re$^([^{]*[{])(.*)([}]\s*)\Z$re$ ELSE $re$^(\s*[[({])(.*)([])}]\s*)\Z$re$ END);
+  _types oid[] := ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = _of.typrelid AND attnum > 0 AND NOT attisdropped ORDER BY attnum);
+  _element oid := coalesce((SELECT CASE _of.typtype WHEN 'r' THEN rngsubtype ELSE rngtypid END FROM pg_range WHERE _of.oid IN (rngtypid, rngmultitypid)), _of.typelem);
+  _quoted text := $re$"(?:[^"\\]|\\.|"")*"|\\.$re$;
+  _place integer := 1;
+  _part text;
+  _plain text;
+  _spelled text;
+  _parts text[] := '{}';
+BEGIN
+  FOR _part IN SELECT m[1] FROM regexp_matches(_framed[2], format(
+    CASE WHEN _of.typtype = 'm' THEN $re$[[(](?:%s|[^])"\\])*[])]|.$re$ WHEN _is_array THEN $re$(?:%s|[^{},"\\])+|.$re$ ELSE $re$(?:%s|[^,"\\])+|.$re$ END,
+    _quoted), 'g') m
+  LOOP
+    _place := _place + (_part = ',')::integer;
+    _plain := CASE WHEN _part ~ $re$^(\s*|[,"\\])\Z$re$ OR _is_array AND _part IN ('{', '}') OR _of.typtype = 'm' AND length(_part) = 1 THEN NULL
+                   WHEN _of.typtype = 'm' THEN _part
+                   WHEN _is_array THEN (concat('{', _part, '}')::text[])[1]
+                   ELSE (SELECT string_agg(regexp_replace(coalesce(m[1], m[2]), $re$\\(.)|"(")$re$, $re$\1\2$re$, 'g'), '')
+                         FROM regexp_matches(_part, $re$"((?:[^"\\]|\\.|"")*)"|((?:[^"\\]|\\.)+)$re$, 'g') m) END;
+    _spelled := "switchbackfn_leave_requests".with_offsets(to_jsonb(_plain), CASE _of.typtype WHEN 'c' THEN _types[_place] ELSE _element END) #>> '{}';
+    _parts[cardinality(_parts) + 1] := CASE
+      WHEN _spelled IS NOT DISTINCT FROM _plain THEN _part
+      WHEN _of.typtype = 'm' THEN _spelled
+      ELSE '"' || regexp_replace(_spelled, $re$["\\]$re$, $re$\\\&$re$, 'g') || '"' END;
+  END LOOP;
+  RETURN coalesce(_framed[1] || array_to_string(_parts, '') || _framed[3], _literal);
+END $_$;
 
 CREATE FUNCTION switchbackfn_leave_requests.load_old(_keys switchbackfn_leave_requests.key[]) RETURNS switchbackfn_leave_requests.record[]
     LANGUAGE plpgsql STABLE
@@ -10189,6 +10223,8 @@ BEGIN
     RETURN (SELECT coalesce(jsonb_agg("switchbackfn_leave_requests".with_offsets(
                      value, CASE jsonb_typeof(value) WHEN 'array' THEN _type ELSE _of.typelem END) ORDER BY n), '[]')
             FROM jsonb_array_elements(_value) WITH ORDINALITY e(value, n));
+  ELSIF _of.typcategory IN ('A', 'C', 'R') AND _type >= 16384 AND _of.typdelim = ',' AND jsonb_typeof(_value) = 'string' THEN
+    RETURN to_jsonb("switchbackfn_leave_requests".literal_with_offsets(_value #>> '{}', _of));
   ELSIF _of.typcategory IN ('A', 'D', 'R') AND _type < 16384 AND jsonb_typeof(_value) = 'string' THEN
     EXECUTE format('SELECT to_jsonb($1::%s::text)', format_type(_type, -1)) INTO _value USING _value #>> '{}';
   END IF;

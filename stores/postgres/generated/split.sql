@@ -558,6 +558,21 @@ SELECT r.id AS employee_id, p.* FROM record r, jsonb_to_recordset(r.pay_history)
   RETURN _passed;
 END $$;
 
+CREATE FUNCTION switchbackfn_employees.could_end_a_waiter() RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _due interval := current_setting('deadlock_timeout')::interval;
+  _slack interval := _due * 0.2;
+BEGIN
+  RETURN EXISTS (
+    WITH held AS MATERIALIZED (TABLE pg_locks)
+    SELECT FROM held, coalesce(waitstart, clock_timestamp()) began
+    WHERE NOT granted AND began + _due + _slack > clock_timestamp()
+      AND (began + _due - _slack < clock_timestamp() + current_setting('lock_timeout')::interval
+           OR transactionid IN (SELECT transactionid FROM held WHERE granted AND pid = pg_backend_pid())));
+END $$;
+
 CREATE FUNCTION switchbackfn_employees.cut_keys(OUT _records bigint, OUT _bounds switchbackfn_employees.key[]) RETURNS record
     LANGUAGE plpgsql STABLE
     AS $$
@@ -1451,6 +1466,40 @@ SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, 
   END IF;
 END $$;
 
+CREATE FUNCTION switchbackfn_employees.literal_with_offsets(_literal text, _of pg_type) RETURNS text
+    LANGUAGE plpgsql STABLE
+    AS $_$
+DECLARE
+  _is_array boolean := _of.typcategory = 'A';
+  _framed text[] := regexp_match(_literal, CASE WHEN _is_array THEN $re$^([^{]*[{])(.*)([}]\s*)\Z$re$ ELSE $re$^(\s*[[({])(.*)([])}]\s*)\Z$re$ END);
+  _types oid[] := ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = _of.typrelid AND attnum > 0 AND NOT attisdropped ORDER BY attnum);
+  _element oid := coalesce((SELECT CASE _of.typtype WHEN 'r' THEN rngsubtype ELSE rngtypid END FROM pg_range WHERE _of.oid IN (rngtypid, rngmultitypid)), _of.typelem);
+  _quoted text := $re$"(?:[^"\\]|\\.|"")*"|\\.$re$;
+  _place integer := 1;
+  _part text;
+  _plain text;
+  _spelled text;
+  _parts text[] := '{}';
+BEGIN
+  FOR _part IN SELECT m[1] FROM regexp_matches(_framed[2], format(
+    CASE WHEN _of.typtype = 'm' THEN $re$[[(](?:%s|[^])"\\])*[])]|.$re$ WHEN _is_array THEN $re$(?:%s|[^{},"\\])+|.$re$ ELSE $re$(?:%s|[^,"\\])+|.$re$ END,
+    _quoted), 'g') m
+  LOOP
+    _place := _place + (_part = ',')::integer;
+    _plain := CASE WHEN _part ~ $re$^(\s*|[,"\\])\Z$re$ OR _is_array AND _part IN ('{', '}') OR _of.typtype = 'm' AND length(_part) = 1 THEN NULL
+                   WHEN _of.typtype = 'm' THEN _part
+                   WHEN _is_array THEN (concat('{', _part, '}')::text[])[1]
+                   ELSE (SELECT string_agg(regexp_replace(coalesce(m[1], m[2]), $re$\\(.)|"(")$re$, $re$\1\2$re$, 'g'), '')
+                         FROM regexp_matches(_part, $re$"((?:[^"\\]|\\.|"")*)"|((?:[^"\\]|\\.)+)$re$, 'g') m) END;
+    _spelled := "switchbackfn_employees".with_offsets(to_jsonb(_plain), CASE _of.typtype WHEN 'c' THEN _types[_place] ELSE _element END) #>> '{}';
+    _parts[cardinality(_parts) + 1] := CASE
+      WHEN _spelled IS NOT DISTINCT FROM _plain THEN _part
+      WHEN _of.typtype = 'm' THEN _spelled
+      ELSE '"' || regexp_replace(_spelled, $re$["\\]$re$, $re$\\\&$re$, 'g') || '"' END;
+  END LOOP;
+  RETURN coalesce(_framed[1] || array_to_string(_parts, '') || _framed[3], _literal);
+END $_$;
+
 CREATE FUNCTION switchbackfn_employees.load_mirrored(_keys switchbackfn_employees.key[], _written switchbackfn_employees.record[]) RETURNS switchbackfn_employees.record[]
     LANGUAGE plpgsql
     AS $$
@@ -1600,6 +1649,33 @@ BEGIN
       PERFORM FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE t."id" = k.k1 FOR NO KEY UPDATE;
     END LOOP;
   END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_employees.lock_roots_yielding(_keys switchbackfn_employees.key[]) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+#variable_conflict use_column
+DECLARE
+  k "switchbackfn_employees".key;
+  _until timestamptz;
+BEGIN
+  FOREACH k IN ARRAY _keys LOOP
+    _until := NULL;
+    LOOP
+      PERFORM FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[]) FOR NO KEY UPDATE SKIP LOCKED;
+      EXIT WHEN FOUND;
+      EXIT WHEN NOT EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[]));
+      IF _until IS NULL AND NOT "switchbackfn_employees".could_end_a_waiter() THEN
+        PERFORM FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[]) FOR NO KEY UPDATE;
+        EXIT;
+      END IF;
+      _until := coalesce(_until, clock_timestamp() + current_setting('lock_timeout')::interval);
+      IF clock_timestamp() > _until THEN
+        RAISE lock_not_available;
+      END IF;
+      PERFORM pg_sleep(0.002);
+    END LOOP;
+  END LOOP;
 END $$;
 
 CREATE FUNCTION switchbackfn_employees.lock_tables() RETURNS void
@@ -2461,7 +2537,7 @@ DECLARE
   _ignored text := "switchbackfn_employees".lock_tables();
 BEGIN
   IF _claim THEN
-    _ignored := "switchbackfn_employees".lock_roots(_keys);
+    _ignored := "switchbackfn_employees".lock_roots_yielding(_keys);
     _ignored := "switchbackfn_employees".bump(_keys, 1);
   END IF;
   IF NOT _mirror THEN
@@ -5842,6 +5918,8 @@ BEGIN
     RETURN (SELECT coalesce(jsonb_agg("switchbackfn_employees".with_offsets(
                      value, CASE jsonb_typeof(value) WHEN 'array' THEN _type ELSE _of.typelem END) ORDER BY n), '[]')
             FROM jsonb_array_elements(_value) WITH ORDINALITY e(value, n));
+  ELSIF _of.typcategory IN ('A', 'C', 'R') AND _type >= 16384 AND _of.typdelim = ',' AND jsonb_typeof(_value) = 'string' THEN
+    RETURN to_jsonb("switchbackfn_employees".literal_with_offsets(_value #>> '{}', _of));
   ELSIF _of.typcategory IN ('A', 'D', 'R') AND _type < 16384 AND jsonb_typeof(_value) = 'string' THEN
     EXECUTE format('SELECT to_jsonb($1::%s::text)', format_type(_type, -1)) INTO _value USING _value #>> '{}';
   END IF;
