@@ -96,8 +96,8 @@ final class RoutedEntry implements Entry {
     }
 
     @Override
-    public @Nullable String beforeCommitSql(boolean mayKeepSnapshot) {
-        return mayKeepSnapshot || admission.checksEveryCommit() ? beforeCommitSql : null;
+    public @Nullable String beforeCommitSql(boolean hasCause) {
+        return hasCause || admission.checksEveryCommit() ? beforeCommitSql : null;
     }
 
     @Override

@@ -63,10 +63,10 @@ public interface Entry {
     /**
      * A statement to send just before the commit, also of a transaction that only read, or null if none is needed. Its error is the client's.
      *
-     * @param mayKeepSnapshot the client may have chosen its isolation level, for a block or for the session
+     * @param hasCause the client may have chosen its isolation level, for a block or for the session, or has written a move's old store
      */
     @Nullable
-    String beforeCommitSql(boolean mayKeepSnapshot);
+    String beforeCommitSql(boolean hasCause);
 
     /**
      * Has the store's other readers wait for a commit that its synchronous standbys may lack.

@@ -206,7 +206,8 @@ final class TransactionEnd {
             steps.add(wrote);
         }
         boolean mayHaveOwnLevel = server.hasOwnSettings && !server.readsCommitted;
-        String before = transaction.entry.beforeCommitSql(inBlock || mayHaveOwnLevel);
+        boolean wroteOldStore = transaction.mode() == Entry.Mode.OLD && !transaction.notes.isEmpty();
+        String before = transaction.entry.beforeCommitSql(inBlock || mayHaveOwnLevel || wroteOldStore);
         if (before != null) {
             writer = server.run(before);
             steps.add(writer);

@@ -191,8 +191,8 @@ final class StandInRouter implements Databases, Database, Room, Roster {
         }
 
         @Override
-        public String beforeCommitSql(boolean mayKeepSnapshot) {
-            return mayKeepSnapshot ? beforeCommitSql : null;
+        public String beforeCommitSql(boolean hasCause) {
+            return hasCause ? beforeCommitSql : null;
         }
 
         @Override

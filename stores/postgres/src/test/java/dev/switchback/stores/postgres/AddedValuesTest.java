@@ -53,6 +53,34 @@ class AddedValuesTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aWriteAtThePortTakesThemAlongThoughItsTablesHaveBeenLockedSince(boolean isGroup) throws SQLException {
+        try (MoveRig rig = isGroup ? MoveRig.ofGroup(SCHEMA).start().fill() : moving()) {
+            rig.old.alter(ADD);
+            Database.Backup backup = rig.backUp(rig.old);
+            rig.stopAgent();
+            try (PortSession writer = new PortSession(rig.old, "main");
+                    PortSession migration = new PortSession(rig.old.connectOwner(), "main", Fixtures.DATASET)) {
+                for (String write : List.of(WRITE, INSERT, "DELETE FROM boxes WHERE id = 4")) {
+                    writer.begin().run(write).call("before_commit()");
+                    writer.run("COMMIT");
+                }
+                migration.begin().run("LOCK boxes, parts");
+
+                var taken = rig.side(true).outbox().take(List.of());
+                rig.side(false).outbox().land(taken.parcel());
+            }
+            var written = rig.old.texts(ROWS);
+
+            rig.startAgent().awaitEntries(0);
+            rig.restore(backup);
+            assertThat(rig.amend().faults()).isEmpty();
+            assertThat(rig.old.texts(ROWS)).isEqualTo(written);
+            assertThat(rig.next.getFirst().texts(ROWS)).isEqualTo(written);
+        }
+    }
+
     @Test
     void thoseWhoseColumnIsGoneAreSavedAndReplaceNoLaterValue() throws SQLException {
         try (MoveRig rig = moving()) {

@@ -81,7 +81,11 @@ END $switchback$;
 
 -- A parcel has a fixed number of parts, which agents pass on unread. So these go in that of its unfit keys,
 -- after a sign that begins no array.
---
+CREATE FUNCTION ${code}.unfit_and_added(_unfit text, _added ${code}.addition[]) RETURNS text LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  RETURN CASE WHEN _added <> '{}' THEN '+' || ARRAY[_unfit, _added::text]::text ELSE _unfit END;
+END $switchback$;
+
 -- What is kept for an earlier version goes back only to a store that has restarted, and only if no amendment has come
 -- since: it belongs to a column that this store lacks, so no write here has changed it.
 CREATE FUNCTION ${code}.with_added(_link integer, _keys ${code}.key[], _unfit text) RETURNS text LANGUAGE plpgsql STABLE
@@ -102,7 +106,7 @@ BEGIN
            OR a.amendment = ${code}.amendment() AND (SELECT reconciling FROM ${move}.links WHERE link = _link)) found
       GROUP BY key);
   END IF;
-  RETURN CASE WHEN _added <> '{}' THEN '+' || ARRAY[_unfit, _added::text]::text ELSE _unfit END;
+  RETURN ${code}.unfit_and_added(_unfit, _added);
 END $switchback$;
 
 -- The same part for a chunk of the copy, or null.

@@ -154,6 +154,22 @@ EXCEPTION WHEN ${dataErrors} THEN
   END IF;
 END $switchback$;
 
+-- All of a parcel that does not come from the records' tables.
+CREATE FUNCTION ${code}.labelled_parcel(_link integer, _keys ${code}.key[]) RETURNS ${code}.parcel LANGUAGE plpgsql STABLE AS $switchback$
+#variable_conflict use_column
+DECLARE
+  _parcel ${code}.parcel;
+  _slices integer[];
+BEGIN
+  SELECT array_agg(coalesce(v.epoch, 0)), array_agg(coalesce(v.counter, 0)), array_agg(${sliceOfK}) INTO _parcel.epochs, _parcel.counters, _slices
+  FROM unnest(_keys) k LEFT JOIN LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v ON true;
+  _parcel.stamps := ARRAY(SELECT CASE WHEN slice = ANY (_slices) THEN stamp END FROM ${move}.fences WHERE link = _link ORDER BY bucket) || ${code}.amendment()::bigint;
+  _parcel.size := cardinality(_keys);
+  _parcel.keys := _keys;
+  _parcel.sequences := CASE WHEN ${hasSequences} THEN ${code}.sequences() END;
+  RETURN _parcel;
+END $switchback$;
+
 -- STABLE, so the stamps, the versions and the records come from one snapshot.
 CREATE FUNCTION ${code}.pack(_link integer, _keys ${code}.key[], _units bigint[]) RETURNS ${code}.parcel LANGUAGE plpgsql STABLE AS $switchback$
 #variable_conflict use_column
@@ -161,9 +177,9 @@ DECLARE
   _parcel ${code}.parcel;
   _records ${code}.record[];
   _unfit ${code}.key[];
-  _slices integer[];
 BEGIN
   SELECT * INTO _records, _unfit FROM ${code}.read_out(_keys);
+  _parcel := ${code}.labelled_parcel(_link, _keys);
   _parcel.records := _records;
   IF NOT ${isOld} AND EXISTS (SELECT FROM ${move}.misfits) THEN
     -- As they came, since this store may read them otherwise.
@@ -171,14 +187,8 @@ BEGIN
                       FROM (SELECT unnest(_keys) AS key, unnest(_records) AS record) r CROSS JOIN LATERAL (SELECT (r.key).*) k
                       LEFT JOIN LATERAL (SELECT true AS kept, t.record FROM ${move}.misfits t WHERE ${versionMatches} OFFSET 0) m ON true);
   END IF;
-  SELECT array_agg(coalesce(v.epoch, 0)), array_agg(coalesce(v.counter, 0)), array_agg(${sliceOfK}) INTO _parcel.epochs, _parcel.counters, _slices
-  FROM unnest(_keys) k LEFT JOIN LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v ON true;
-  _parcel.stamps := ARRAY(SELECT CASE WHEN slice = ANY (_slices) THEN stamp END FROM ${move}.fences WHERE link = _link ORDER BY bucket) || ${code}.amendment()::bigint;
-  _parcel.size := cardinality(_keys);
-  _parcel.keys := _keys;
   _parcel.unfit := ${code}.with_added(_link, _keys, _unfit::text);
   _parcel.units := _units;
-  _parcel.sequences := CASE WHEN ${hasSequences} THEN ${code}.sequences() END;
   RETURN _parcel;
 END $switchback$;
 
@@ -247,6 +257,7 @@ DECLARE
   _places integer[];
   _whole record;
   _oldest xid8;
+  _spans_links boolean;
 BEGIN
   SELECT bool_and(f.alone), array_agg(f.epoch ORDER BY f.bucket) INTO alone, epochs FROM ${code}.valid_fences f WHERE link = _link;
   IF take.epochs IS NULL THEN
@@ -263,12 +274,19 @@ BEGIN
     _keys := ARRAY(SELECT DISTINCT unnest(_keys) ORDER BY 1);
   END IF;
   more := cardinality(_keys) = _limit;
+  _spans_links := _keys <> '{}' AND ${linksPerShard} > 1 AND ${code}.spans_links(_link, _oldest);
+  IF ${isOld} AND _keys <> '{}' AND NOT (more OR _spans_links) THEN
+    parcel := ${code}.pack_at_once(_link, _keys);
+    IF (parcel).size IS NOT NULL THEN
+      RETURN;
+    END IF;
+  END IF;
   IF cardinality(_keys) > 1 THEN
     _fitting := coalesce(${code}.parcelful(_keys), cardinality(_keys));
     more := more OR _fitting < cardinality(_keys);
     _keys := _keys[:_fitting];
   END IF;
-  IF more OR _keys <> '{}' AND ${linksPerShard} > 1 AND ${code}.spans_links(_link, _oldest) THEN
+  IF more OR _spans_links THEN
     SELECT array_agg(key ORDER BY place), array_agg(place ORDER BY place) INTO _awaited, _places
     FROM (SELECT ROW(${keyOfK})::${code}.key AS key, min(k.ordinality) AS place FROM unnest(${code}.keys_of(_first)) WITH ORDINALITY k
           WHERE EXISTS (SELECT FROM ${move}.outbox t WHERE link = _link AND ${versionMatches} OFFSET 0) GROUP BY 1) unsettled;
@@ -426,6 +444,9 @@ DO $switchback$ BEGIN
   IF to_regclass(${moveName} || '.outbox_by_poster') IS NULL THEN
     ALTER TABLE ${move}.outbox ADD poster xid8 NOT NULL DEFAULT pg_catalog.pg_current_xact_id();
     CREATE INDEX outbox_by_poster ON ${move}.outbox (poster);
+  END IF;
+  IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = to_regclass(${moveName} || '.outbox') AND attname = 'packed') THEN
+    ALTER TABLE ${move}.outbox ADD packed text[];
   END IF;
 END $switchback$;
 ${dropUnused}

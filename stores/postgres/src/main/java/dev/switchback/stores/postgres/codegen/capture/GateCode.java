@@ -12,11 +12,13 @@ public record GateCode(Blueprint blueprint) {
     public String functions() {
         Names names = blueprint.keys().names();
         Move move = blueprint.move();
-        boolean isOldOfGroup = move != null && move.isOld() && blueprint.isOfAGroup();
+        boolean isOld = move != null && move.isOld();
+        boolean isOldOfGroup = isOld && blueprint.isOfAGroup();
         SqlTemplate base = blueprint.template();
         SqlTemplate template = base.with("dataset", Sql.literal(names.dataset()))
                 .with("isOldOfGroup", isOldOfGroup)
                 .with("requireOnlyMembers", isOldOfGroup ? base.render("move/move_outsiders#before_commit") : "")
+                .with("packAhead", isOld ? base.render("move/move_packed#before_commit") : "")
                 .with("eventTriggers", DeferredDrops.eventTriggers())
                 .with("unadmitted", base.render("codegen/capture/unfenced#unadmitted"))
                 .with("recorded", names.setting("recorded"))

@@ -169,6 +169,9 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
                         .with("entries", template.render("move/move_outbox#entries"))
                         .render("move/move_outbox#functions")
                 + "\n" + new AddedCode(blueprint).functions(template)
+                + "\n"
+                + template.with("latestEntry", template.render("move/move_packed#latest_entry"))
+                        .render("move/move_packed#functions")
                 + "\n" + template.render("move/move_effects#functions")
                 + "\n" + template.render("move/move_deposits#functions")
                 + "\n"

@@ -102,6 +102,7 @@ ${requireOnlyMembers}
   IF current_setting('transaction_isolation') NOT LIKE 'read%committed' THEN
     PERFORM ${code}.require_no_rewrite(tables, true) FROM ${state}.state;
   END IF;
+${packAhead}
   IF current_setting('synchronous_standby_names') <> '' THEN
     PERFORM pg_logical_emit_message(true, 'switchback', '');
     -- Only a warning tells that the wait was cancelled.
