@@ -27,6 +27,13 @@ but works only through the connection that it is made with, so it is made with t
 
 Each call of a result set is now reflective. Not measured. A cast to one of the driver's classes, such as `PgResultSet`, must become an `unwrap`.
 
+## A commit as text
+
+The pages disagreed about `08006`: a `COMMIT` that came as SQL gave it for a lost router. A statement whose text may hold `COMMIT` or `END` now counts as one that may commit
+(`soIsOneOfACommitThatCameAsText`). That costs a scan of each prepared or batched text.
+
 ## Left as it was
 
 What is unwrapped to a class of the driver's can have no proxy, and gives the driver's own `08006`.
+Refusing that `unwrap` would break applications that only read through it, and replacing the driver's executor by reflection would outlast the loan of a pooled connection.
+`soIsOneThroughAClassOfTheDrivers` is expected to fail.

@@ -12,6 +12,7 @@ import java.sql.SQLNonTransientException;
 import java.sql.SQLTransientConnectionException;
 import java.sql.Statement;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,9 @@ final class PortConnection {
     /** Beside those named {@code exec}. The driver cancels a COPY whose end has failed, and throws what that gives instead. */
     private static final Set<String> END_A_STATEMENT =
             Set.of("insertRow", "updateRow", "deleteRow", "startCopy", "readFromCopy", "endCopy", "cancelCopy");
+
+    /** It errs towards a match, as in a string or a function's body. */
+    private static final Pattern COMMITS = Pattern.compile("(?is)(?:^|;|\\*/)(?:\\s|--[^\\r\\n]*+)*+(?:commit|end)\\b");
 
     interface Lender {
         Loan lend() throws SQLException;
@@ -66,7 +70,7 @@ final class PortConnection {
         if (borrowed == null && (closes || method.getName().equals("isClosed"))) {
             return closes ? null : closed;
         }
-        return watched(call(borrow(), method, arguments), self, method, arguments);
+        return watched(call(borrow(), method, arguments, false), self, method, arguments);
     }
 
     private @Nullable Object watched(
@@ -74,7 +78,16 @@ final class PortConnection {
         boolean isPart = method.getName().equals("unwrap")
                 ? arguments[0] instanceof Class<?> wanted && wanted.isInterface()
                 : PARTS.contains(method.getReturnType().getName());
-        return result != null && isPart ? Proxies.of(result.getClass(), new OnPart(result, maker)) : result;
+        return result != null && isPart
+                ? Proxies.of(result.getClass(), new OnPart(result, maker, hasCommitText(method, "prepare", arguments)))
+                : result;
+    }
+
+    private static boolean hasCommitText(Method method, String startOfName, @Nullable Object[] arguments) {
+        return method.getName().startsWith(startOfName)
+                && method.getParameterCount() > 0
+                && arguments[0] instanceof String sql
+                && COMMITS.matcher(sql).find();
     }
 
     private final class OnPart implements InvocationHandler {
@@ -82,7 +95,11 @@ final class PortConnection {
         private final Object maker;
         private volatile boolean batchIsLost;
 
-        OnPart(Object part, Object maker) {
+        /** It was prepared with a COMMIT, or has had one in a batch. */
+        private volatile boolean holdsCommit;
+
+        OnPart(Object part, Object maker, boolean holdsCommit) {
+            this.holdsCommit = holdsCommit;
             this.part = part;
             this.maker = maker;
         }
@@ -91,6 +108,7 @@ final class PortConnection {
             if (method.getName().equals("getStatement") && maker instanceof Statement) {
                 return maker;
             }
+            holdsCommit |= hasCommitText(method, "addBatch", arguments);
             return switch (method.getName()) {
                 case "getConnection" -> proxy;
                 // A class has no proxy, but this one does all its work through the connection that it is given.
@@ -100,9 +118,9 @@ final class PortConnection {
                             Class.forName("org.postgresql.core.BaseConnection", false, manager.getClassLoader());
                     yield connection.isInstance(self)
                             ? manager.getConstructor(connection).newInstance(self)
-                            : call(part, method, arguments);
+                            : call(part, method, arguments, holdsCommit);
                 }
-                default -> watched(call(part, method, arguments), self, method, arguments);
+                default -> watched(call(part, method, arguments, holdsCommit), self, method, arguments);
             };
         }
 
@@ -144,16 +162,19 @@ final class PortConnection {
         return loan.connection();
     }
 
-    private @Nullable Object call(Object target, Method method, @Nullable Object[] arguments) throws Throwable {
+    private @Nullable Object call(Object target, Method method, @Nullable Object[] arguments, boolean holdsCommit)
+            throws Throwable {
         String name = method.getName();
         boolean mayCommit = name.equals("commit")
                 || name.equals("setAutoCommit")
-                || ((name.startsWith("exec") || END_A_STATEMENT.contains(name)) && isAutoCommit());
+                || ((name.startsWith("exec") || END_A_STATEMENT.contains(name)) && (isAutoCommit() || holdsCommit));
         checkBetweenTransactions(name, method.getParameterCount() == 0);
         try {
             return method.invoke(target, arguments);
         } catch (InvocationTargetException failed) {
-            throw failed.getCause() instanceof SQLException known ? translated(known, mayCommit) : failed.getCause();
+            throw failed.getCause() instanceof SQLException known
+                    ? translated(known, mayCommit || hasCommitText(method, "exec", arguments))
+                    : failed.getCause();
         }
     }
 

@@ -33,10 +33,12 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.ds.PGSimpleDataSource;
+import org.postgresql.jdbc.PgConnection;
 
 /** Which pool is picked, and which failures are renamed. A plain server that is told a name stands in for the port. */
 class SwitchbackDataSourceTest {
@@ -207,6 +209,42 @@ class SwitchbackDataSourceTest {
             connection.setNetworkTimeout(Runnable::run, 1);
             assertState("08007", connection::commit);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"statement", "prepared", "batch"})
+    void soIsOneOfACommitThatCameAsText(String way) throws SQLException {
+        String commit = "SET LOCAL work_mem = 100; -- Done.\n /* All of it. */ Commit";
+        try (Connection connection = withASlowCommit();
+                Statement statement = connection.createStatement()) {
+            assertState("08007", () -> {
+                switch (way) {
+                    case "statement" -> statement.execute(commit);
+                    case "prepared" -> connection.prepareStatement("END").execute();
+                    default -> {
+                        statement.addBatch("COMMIT");
+                        statement.executeBatch();
+                    }
+                }
+            });
+        }
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void soIsOneThroughAClassOfTheDrivers() throws SQLException {
+        try (Connection connection = withASlowCommit()) {
+            assertState("08007", connection.unwrap(PgConnection.class)::commit);
+        }
+    }
+
+    private Connection withASlowCommit() throws SQLException {
+        route(OLD, 1, 1);
+        Connection connection = builder().store("main", pools("notes")).build().getConnection();
+        connection.setAutoCommit(false);
+        one(connection, "DECLARE slow CURSOR WITH HOLD FOR SELECT pg_sleep(5)");
+        connection.setNetworkTimeout(Runnable::run, 1);
+        return connection;
     }
 
     @Test
