@@ -44,7 +44,8 @@ A statement that changes its session now runs once, and has only the alibi by ta
 | **Ask the store whether the text can reach a volatile function**, by name or through a view, a policy, an operator or a cast | Chosen, and the only one built. Only if it cannot does the read run again. |
 
 A refusal after the commit would have had the client repeat the effect. So a lone read that shows a call now commits only once it may be answered, at the cost of one round trip to the old store.
-If a view hides the call, the session's first such read gets `08007`, and its later ones wait like the others. A function that is declared `STABLE` is taken at its word.
+If a view hides the call, the session's first such read gets `08007`, and its later ones wait like the others. A function that is declared `STABLE` was at first taken at its word, though it can call a volatile one.
+The question now goes on through the text of each function of the user's (`GateTest.aSecondRunShowsIfAStableFunctionCallsAVolatileOne`). One in C has none.
 
 ## What it costs
 While writes are left unsettled, scans of their tables and blocks that use those get `40001`. So does an error, since a failed transaction can be asked nothing.

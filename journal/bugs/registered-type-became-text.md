@@ -1,5 +1,5 @@
 # A type that a session had registered became text after a handoff
-Status: fixed, but inside the binary values of a statement that is new to the session. Checks: `app-registered-types-become-text` `app-asyncpg-binary-enums-fail`
+Status: fixed. Checks: `app-registered-types-become-text` `app-asyncpg-binary-enums-fail`
 
 ## Who found it
 An independent tester (a model).
@@ -19,7 +19,17 @@ The port has the portal described for that, since a driver may not. Which answer
 A question for a single number is left as it is, since its asker may put that into SQL. At first any question that mentioned `typelem` counted.
 A second tester (a model) showed that its answer then found nothing in `pg_enum`, so only asyncpg's form of that counts now.
 
+## What a third tester (a model) found
+| It showed | Cause | Fix |
+|---|---|---|
+| pgjdbc wrote an `hstore` as an enum, whose old number it had | Its question asks for a single number, and got the store's own | Its texts are known, and get the session's numbers |
+| psycopg gave bytes for the elements of a binary array, in a new statement | Only statements that another store had described were renumbered | A registered type has the session's number inside every value |
+| asyncpg gave strings for an `hstore[]`, or lost its connection | Its question about an array's parts got the store's numbers | That question is translated both ways |
+
+Renumbering every type that the session has met was not built: a driver that reads a composite's fields from `pg_attribute` expects the store's numbers inside it.
+
 ## Test
+`pgjdbcIsToldTheNumberThatItsSessionKnows`, `aRegisteredTypeKeepsItsNumberInsideTheValuesOfANewStatement`, `asyncpgsTreeOfTypesHasTheSessionsNumbers`,
 `TypeNumbersTest.aTypeThatASessionHasOnlyRegisteredKeepsItsNumber`, `anApplicationsOwnQuestionGetsTheNumberThatSqlCanUse` and `theNumbersInsideAnonymousRecordsStayToo`.
 
 ## Cost

@@ -24,7 +24,8 @@ One `SHOW` for each block, in its first packet. Above READ COMMITTED, one more r
 The commit asked about every table, so an unrelated `TRUNCATE` now failed more commits. A role that may not read `pg_locks` got `42501`. A `ROLLBACK TO` hid the read.
 The commit now keeps to tables that were locked or scanned, and the port reads `pg_locks` only after a rewrite, and if it may.
 The counts of scans can include the session's last few transactions, which can give a needless `40001`. `RewrittenTablesTest` failed for that when the port went by them too,
-so a read that its own request rolls back to a savepoint is still caught only at the commit. The role without `pg_locks` has no test.
+so it goes by them only once the transaction has run something other than a plain query, which may have given a lock up. Pages count beside scans, since the snapshot knows no rebuilt index.
+A test for the role without `pg_locks` then showed that a `READ ONLY` block still got `42501`, from the question about its advisory locks. Both questions now call the function behind that view.
 
 ## Test
 `RewrittenTablesTest`, and `GateTest.aSnapshotFromBeforeARewriteCannotCommit`. The seal's check has none.

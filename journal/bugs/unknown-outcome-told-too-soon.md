@@ -13,6 +13,8 @@ The router may know sooner, and said 504 or `08007` at once. A client that then 
 | **The router has any agent drain the link, and only then answers** | Chosen. Only a client whose outcome is unknown waits. |
 
 If no agent can do that within 5 s, the router answers all the same. A request that a paused agent has not yet begun may also still be applied, as on any server.
+Asking until one answers was weighed again and not built: a router cannot tell a new store that is dead from one that it cannot reach, so every writer in flight at a crash would hang until the detach.
+`HolderTest.soItIsIfNoAgentCanSayThat` is expected to fail.
 
 ## Test
 `MoveTest.afterCutoverAnUnknownOutcomeIsToldOnlyOnceAReadWouldShowIt` and `HolderTest.anUnknownOutcomeIsToldOnlyOnceAReadWouldShowIt`, both in the router.

@@ -11,6 +11,7 @@ import dev.switchback.router.sql.Statement.Kind;
 import dev.switchback.router.sql.Transaction.Stage;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -282,7 +283,7 @@ final class Conversation implements Transactions.Host {
             inbox.giveBack(message);
         } else {
             boolean isAlone = message.type() == Frontend.QUERY && !inbox.hasMorePieces();
-            Transaction transaction = transactions.openFor(statement.kind(), isAlone, server, entry);
+            Transaction transaction = transactions.openFor(statement, isAlone, server, entry);
             if (waitsAtGate(message) || waitsForStatement(message, statement, transaction)) {
                 inbox.giveBack(message);
                 return;
@@ -320,9 +321,9 @@ final class Conversation implements Transactions.Host {
             programTypes.watch(message, prepared.textOf(message), server);
         } else if (message.type() == Frontend.EXECUTE) {
             programTypes.watchRun(message, server);
-            NumbersInValues ofRows = prepared.renumberingOf(message);
+            Supplier<@Nullable NumbersInValues> ofRows = prepared.renumberingOf(message);
             if (ofRows != null) {
-                server.inTurn(() -> renumbering = ofRows, null);
+                server.inTurn(() -> renumbering = ofRows.get(), null);
             }
         }
     }
@@ -375,6 +376,7 @@ final class Conversation implements Transactions.Host {
         transaction.hasRun |= kind.mayTouchRows();
         transaction.hasUncheckedReads |= kind.mayTouchRows();
         transaction.mayHaveMissedRows |= kind.mayTouchRows();
+        transaction.mayHaveUnlocked |= kind != Kind.READ || statement.callsFunction();
         transaction.hasSnapshot |=
                 kind.takesSnapshot() || kind == Kind.COPY || (kind == Kind.OTHER && statement.callsFunction());
         transaction.mayHaveRunDdl |= kind == Kind.OTHER;

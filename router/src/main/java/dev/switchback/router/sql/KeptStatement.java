@@ -56,10 +56,13 @@ final class KeptStatement {
         return kept;
     }
 
+    boolean mayMeetOtherNumbers(TypeNumbers types) {
+        return types.showsOtherNumbers() || (shape != null && shape.hasTypesFromElsewhere(types.names()));
+    }
+
     /** In the present server's numbers, or none if the client has those too. */
     List<Integer> renumberedParameterTypes(TypeNumbers types) {
-        boolean hasTravelled = shape != null && shape.hasTypesFromElsewhere(types.names());
-        if (!hasTravelled && !types.showsOtherNumbers()) {
+        if (!mayMeetOtherNumbers(types)) {
             return List.of();
         }
         List<Integer> declared = declaredTypes.stream().map(types::toServer).toList();

@@ -7,12 +7,13 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * In binary form an array has its elements' type, and a composite those of its fields. A driver writes and expects the numbers of the
- * store that described its statement, so after a handoff they are changed on the way.
+ * store that described its statement, or those that it has registered, so after a handoff they are changed on the way.
  *
  * @param containers by their place among a message's values
  */
@@ -29,7 +30,7 @@ record NumbersInValues(
         Map<Integer, Integer> places = new HashMap<>();
         parameterTypes.forEach(type -> places.put(places.size(), type));
         ByteBuf body = formatsOf(bind);
-        Map<Integer, Entry.Container> containers = inBinary(places, body, entry);
+        Map<Integer, Entry.Container> containers = inBinary(places, readFormats(body), entry);
         if (containers.isEmpty()) {
             return bind;
         }
@@ -39,18 +40,22 @@ record NumbersInValues(
         return changed;
     }
 
-    /** For the rows that this Bind asks for, unless they need no change. */
-    static @Nullable NumbersInValues toClient(byte[] bind, Shape described, Entry entry, TypeNumbers types) {
+    /** The places of the columns that this Bind asks for in binary form. */
+    static IntPredicate binaryResultsOf(byte[] bind) {
         ByteBuf body = formatsOf(bind);
         body.skipBytes(Short.BYTES * Wire.readCount(body));
         for (int left = Wire.readCount(body); left > 0; left--) {
             body.skipBytes(Math.max(0, body.readInt()));
         }
+        return readFormats(body);
+    }
+
+    /** For a statement's rows, unless they need no change. */
+    static @Nullable NumbersInValues toClient(IntPredicate isBinary, Shape described, Entry entry, TypeNumbers types) {
         Map<Integer, String> present = types.names();
-        Map<Integer, Entry.Container> containers = inBinary(described.columnTypesAt(present), body, entry);
-        return containers.isEmpty()
-                ? null
-                : new NumbersInValues(containers, entry, type -> described.ownNumberOf(present, type), false);
+        Map<Integer, Entry.Container> containers = inBinary(described.columnTypesAt(present), isBinary, entry);
+        IntUnaryOperator renumber = type -> types.insideValue(type, described.ownNumberOf(present, type));
+        return containers.isEmpty() ? null : new NumbersInValues(containers, entry, renumber, false);
     }
 
     private static ByteBuf formatsOf(byte[] bind) {
@@ -58,17 +63,21 @@ record NumbersInValues(
     }
 
     /** Reads a list of formats, in which a single one stands for all. */
-    private static Map<Integer, Entry.Container> inBinary(
-            Map<Integer, Integer> typesByPlace, ByteBuf formats, Entry entry) {
+    private static IntPredicate readFormats(ByteBuf formats) {
         int count = Wire.readCount(formats);
         BitSet binary = new BitSet();
         for (int at = 0; at < count; at++) {
             binary.set(at, Wire.readCount(formats) != 0);
         }
+        return place -> binary.get(count == 1 ? 0 : place);
+    }
+
+    private static Map<Integer, Entry.Container> inBinary(
+            Map<Integer, Integer> typesByPlace, IntPredicate isBinary, Entry entry) {
         Map<Integer, Entry.Container> containers = new HashMap<>(0);
         typesByPlace.forEach((place, type) -> {
             Entry.Container container = containerOf(type, entry);
-            if (container != null && binary.get(count == 1 ? 0 : place)) {
+            if (container != null && isBinary.test(place)) {
                 containers.put(place, container);
             }
         });

@@ -25,14 +25,15 @@ final class Opening {
         server.run(TransactionEnd.COMMIT).onFailure(failed);
     }
 
-    static void send(Block block, Kind first, Transaction transaction, Consumer<Diagnostic> failed) {
+    static void send(Block block, Statement first, Transaction transaction, Consumer<Diagnostic> failed) {
         Upstream server = transaction.server;
         Entry entry = transaction.entry;
         // A dump would hold up a handoff for hours. The old store can go on serving its snapshot, as the new one
         // cannot.
         // With no move its reads wait for nothing, so it must have that snapshot before one can start.
+        boolean mayTakeSnapshot = first.kind() != Kind.SETUP && !first.mustPrecedeSnapshot();
         boolean letsGo = block.readsOneSnapshot()
-                && (entry.mode() == Entry.Mode.OLD || (entry.mode() == Entry.Mode.ALONE && first != Kind.SETUP));
+                && (entry.mode() == Entry.Mode.OLD || (entry.mode() == Entry.Mode.ALONE && mayTakeSnapshot));
         for (String begin : transaction.isWatched ? List.of(Alibi.BEGIN_WATCHED) : block.beginSql()) {
             server.run(begin).onFailure(failed);
         }

@@ -14,6 +14,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +33,7 @@ final class Prepared {
     private final TypeNumbers types;
     private final Map<String, KeptStatement> statements = new HashMap<>(2);
     private final Map<String, Statement> portals = new HashMap<>(2);
-    private final Map<String, NumbersInValues> renumberedPortals = new HashMap<>(0);
+    private final Map<String, Supplier<@Nullable NumbersInValues>> renumberedPortals = new HashMap<>(0);
     private final LiteralSettings literalSettings = new LiteralSettings();
     /** Those whose Parse is about to be sent again. The client may have their descriptions already. */
     private final Map<String, KeptStatement> rewound = new HashMap<>(0);
@@ -206,13 +208,16 @@ final class Prepared {
 
     private byte[] renumbered(Message bind, KeptStatement bound, Entry entry) {
         byte[] bytes = bound.lookup.toServer(bind, types);
-        Shape shape = bound.shape;
         String portal = Wire.readText(bind.body());
         renumberedPortals.remove(portal);
         List<Integer> parameterTypes = bind.isWhole() ? bound.renumberedParameterTypes(types) : List.of();
         try {
-            if (bind.isWhole() && shape != null && shape.hasTypesFromElsewhere(types.names())) {
-                renumberedPortals.computeIfAbsent(portal, _ -> NumbersInValues.toClient(bytes, shape, entry, types));
+            if (bind.isWhole() && bound.mayMeetOtherNumbers(types)) {
+                IntPredicate isBinary = NumbersInValues.binaryResultsOf(bytes);
+                renumberedPortals.put(portal, () -> {
+                    Shape shape = bound.shape;
+                    return shape == null ? null : NumbersInValues.toClient(isBinary, shape, entry, types);
+                });
             }
             return parameterTypes.isEmpty() ? bytes : NumbersInValues.toServer(bytes, parameterTypes, entry, types);
         } catch (IndexOutOfBoundsException malformed) {
@@ -221,9 +226,9 @@ final class Prepared {
         }
     }
 
-    /** How the rows of this Execute must be changed, if they must. */
+    /** How the rows of this Execute must be changed, if they must. It is asked in its turn, once the statement has been described. */
     @Nullable
-    NumbersInValues renumberingOf(Message execute) {
+    Supplier<@Nullable NumbersInValues> renumberingOf(Message execute) {
         return renumberedPortals.isEmpty() ? null : renumberedPortals.get(Wire.readText(execute.body()));
     }
 
@@ -282,6 +287,7 @@ final class Prepared {
                     return change(Wire.readText(body), null);
                 }
                 String portal = Wire.readText(body);
+                renumberedPortals.remove(portal);
                 portalBytes -= portals.remove(portal) == null ? 0 : BYTES_PER_NAME + portal.length();
             }
             case Frontend.QUERY -> {

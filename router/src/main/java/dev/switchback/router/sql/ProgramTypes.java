@@ -40,8 +40,16 @@ final class ProgramTypes {
     private static final Pattern OTHER_CATALOG =
             Pattern.compile("(?i)\\bpg_(?!type\\b|namespace\\b|catalog\\b)|typelem|typbasetype");
 
-    /** @param isForProgram its answer may be kept for other connections */
-    private record Question(String portal, boolean isForProgram) {}
+    /** How pgjdbc asks for a type by its name, for its array, and for an array's element. */
+    private static final Pattern OF_PGJDBC = Pattern.compile(
+            "SELECT (?:pg_type\\.oid, typname|t\\.oid, t\\.typname|t\\.typarray, arr\\.typname) {3}FROM pg_catalog\\.pg_type "
+                    + "|SELECT e\\.oid, [^;]{1,80}, n\\.nspname, e\\.typname FROM pg_catalog\\.pg_type t JOIN ");
+
+    /**
+     * @param isForProgram its answer may be kept for other connections
+     * @param isDrivers its text is known as a driver's
+     */
+    private record Question(String portal, boolean isForProgram, boolean isDrivers) {}
 
     /** Asked only after the login, so that a stranger leaves nothing behind. */
     private final Supplier<ToldTypes> told;
@@ -116,6 +124,12 @@ final class ProgramTypes {
      * asks on each connection unless it is Django's, for hstore. It may read in binary form, so its later sessions get the store's own numbers.
      */
     private static @Nullable Question questionIn(Message message, CharSequence sql) {
+        boolean isSimple = message.type() == Frontend.QUERY;
+        String portal = isSimple ? "" : Wire.readText(message.body());
+        if (OF_PGJDBC.matcher(sql).lookingAt()
+                || TypeLookup.OF_ASYNCPG.matcher(sql).lookingAt()) {
+            return new Question(portal, false, true);
+        }
         if (message.bytes().length > LONGEST_BYTES || sql.length() > LONGEST_BYTES) {
             return null;
         }
@@ -124,11 +138,11 @@ final class ProgramTypes {
                 || !BY_NAME.matcher(text).find()) {
             return null;
         }
-        boolean isSimple = message.type() == Frontend.QUERY;
         return new Question(
-                isSimple ? "" : Wire.readText(message.body()),
+                portal,
                 !OTHER_CATALOG.matcher(text).find()
-                        && (isSimple || new String(message.bytes(), ISO_8859_1).contains("hstore")));
+                        && (isSimple || new String(message.bytes(), ISO_8859_1).contains("hstore")),
+                false);
     }
 
     void endResult() {
@@ -156,7 +170,7 @@ final class ProgramTypes {
                 numberColumns.put(at, isText ? this::tellInText : this::tellInBinaryArray);
             }
         }
-        if (numberColumns.size() == 1) {
+        if (numberColumns.size() == 1 && answered != null && !answered.isDrivers()) {
             numberColumns.clear();
         }
     }
@@ -201,7 +215,7 @@ final class ProgramTypes {
 
     private int tell(int number) {
         String name = types.names().get(number);
-        int shown = types.toClient(number);
+        int shown = types.register(number);
         hasNews |= name != null
                 && answered != null
                 && answered.isForProgram()

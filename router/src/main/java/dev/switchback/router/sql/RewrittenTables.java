@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 record RewrittenTables(
         Transaction transaction, Replies replies, Runnable then, Runnable skipped, Consumer<Diagnostic> refused) {
     private static final String FIND_THEM = SqlFile.named("rewritten_tables.sql");
-    private static final String HAS_LOCKED = SqlFile.named("has_locked_table.sql");
+    private static final String HAS_USED = SqlFile.named("has_used_table.sql");
     private static final Diagnostic REWRITTEN = PortErrors.of(
             SqlState.SERIALIZATION_FAILURE,
             "a table was rewritten after this transaction took its snapshot, and may look empty to it; try it again");
@@ -35,18 +35,15 @@ record RewrittenTables(
     }
 
     private void judge(Answer rewritten) {
-        boolean mayReadLocks = !rewritten.isFalse(1);
         if (rewritten.text().isEmpty()) {
             then.run();
-        } else if (!mayReadLocks) {
-            refused.accept(REWRITTEN);
         } else {
-            askCatalogs(this::goOnUnless, HAS_LOCKED, rewritten.text());
+            askCatalogs(this::goOnUnless, HAS_USED, rewritten.text(), String.valueOf(transaction.mayHaveUnlocked));
         }
     }
 
-    private void goOnUnless(Answer hasLocked) {
-        if (hasLocked.isFalse()) {
+    private void goOnUnless(Answer hasUsed) {
+        if (hasUsed.isFalse()) {
             then.run();
         } else {
             refused.accept(REWRITTEN);

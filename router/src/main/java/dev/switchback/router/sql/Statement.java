@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tag of a BEGIN, as the server would answer it
  * @param modes of a BEGIN or a SET TRANSACTION, such as {@code isolation level serializable}
+ * @param mustPrecedeSnapshot it takes a lock, or sets how its transaction reads
  * @param changesSession running it may change what the session takes to its next server
  * @param callsFunction its text shows a call that may do more than read
  * @param settingParameters the numbers of the parameters that name a setting which it makes
@@ -19,6 +20,7 @@ record Statement(
         Kind kind,
         String tag,
         List<String> modes,
+        boolean mustPrecedeSnapshot,
         boolean changesSession,
         boolean callsFunction,
         List<Integer> settingParameters,
@@ -81,11 +83,12 @@ record Statement(
     }
 
     static Statement of(Kind kind) {
-        return new Statement(kind, "", List.of(), false, false, List.of(), List.of(), List.of(), null);
+        return new Statement(kind, "", List.of(), false, false, false, List.of(), List.of(), List.of(), null);
     }
 
     /** The protocol's call of a function by its number. */
     static Statement ofCall(boolean changesSession) {
-        return new Statement(Kind.OTHER, "", List.of(), changesSession, false, List.of(), List.of(), List.of(), null);
+        return new Statement(
+                Kind.OTHER, "", List.of(), false, changesSession, false, List.of(), List.of(), List.of(), null);
     }
 }

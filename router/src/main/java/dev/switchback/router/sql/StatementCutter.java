@@ -50,6 +50,7 @@ final class StatementCutter {
     // Of the piece so far.
     private @Nullable Kind kind;
     private List<String> modes = List.of();
+    private boolean mustPrecedeSnapshot;
     private List<String> deallocates = List.of();
     private List<String> executes = List.of();
 
@@ -185,7 +186,7 @@ final class StatementCutter {
     private @Nullable Statement beginning(String tag) {
         return words.equals(List.of("begin"))
                         || BEGIN.matcher(String.join(" ", words)).matches()
-                ? new Statement(Kind.BEGIN, tag, modes(), false, false, List.of(), List.of(), List.of(), null)
+                ? new Statement(Kind.BEGIN, tag, modes(), false, false, false, List.of(), List.of(), List.of(), null)
                 : null;
     }
 
@@ -207,6 +208,8 @@ final class StatementCutter {
 
     private void addToRun() {
         Kind own = kindOfStatement();
+        mustPrecedeSnapshot |= own == Kind.SETUP
+                && words.stream().anyMatch(word -> word.equals("lock") || word.startsWith("transaction"));
         if (kind == null) {
             kind = own;
             boolean setsModes = own == Kind.SETUP
@@ -258,6 +261,7 @@ final class StatementCutter {
                 kind == null ? Kind.OTHER : kind,
                 "",
                 kind == Kind.SETUP ? modes : List.of(),
+                mustPrecedeSnapshot,
                 clues.takeChanges() || prepares != null,
                 clues.takeCalls(),
                 clues.takeSettingParameters(),
@@ -265,6 +269,7 @@ final class StatementCutter {
                 executes,
                 prepares);
         kind = null;
+        mustPrecedeSnapshot = false;
         deallocates = List.of();
         executes = List.of();
         return new Piece(run.equals(Statement.READ) ? Statement.READ : run, end);

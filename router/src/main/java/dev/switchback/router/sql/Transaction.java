@@ -62,6 +62,9 @@ final class Transaction {
     /** See {@link RewrittenTables}. */
     boolean mayHaveMissedRows;
 
+    /** It may have rolled back to a savepoint, so its locks need not tell all that it has read. */
+    boolean mayHaveUnlocked;
+
     // Both are false until the server has been asked.
     boolean readsCommitted;
     boolean keepsSnapshot;

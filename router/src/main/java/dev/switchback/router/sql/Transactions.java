@@ -95,7 +95,8 @@ final class Transactions {
     }
 
     /** The transaction in which the next message is served. If the gate has gone, the server skips all that follows. */
-    Transaction openFor(Kind kind, boolean isWholeRequest, Upstream server, Entry entry) {
+    Transaction openFor(Statement next, boolean isWholeRequest, Upstream server, Entry entry) {
+        Kind kind = next.kind();
         boolean takesNoBlock = kind == Kind.BARE || (kind == Kind.SETUP && isWholeRequest);
         // A cutover may have come since its first try.
         nextIsBare &= !(bareMayChangeTheStore && entry.mode() == Entry.Mode.NEW);
@@ -118,7 +119,7 @@ final class Transactions {
                 hasOutwaitedOrphans = true;
                 Opening.outwaitOrphans(server, entry, this::failedAtOrphans);
             }
-            Opening.send(block, kind, transaction, this::failedAtGate);
+            Opening.send(block, next, transaction, this::failedAtGate);
         } else if (entry.mode() == Entry.Mode.NEW && transaction.stage == Stage.OPEN) {
             outwaitOrphansAgain(transaction, kind);
         }
@@ -261,7 +262,7 @@ final class Transactions {
             replies.complete(begin.tag());
             return;
         }
-        Upstream server = openFor(Kind.OTHER, false, transaction.server, transaction.entry).server;
+        Upstream server = openFor(Statement.of(Kind.OTHER), false, transaction.server, transaction.entry).server;
         Block after = block.begun(begin.modes());
         if (block.isOpen() || !begin.modes().isEmpty()) {
             server.run((block.isOpen() ? "BEGIN " : "SET TRANSACTION ") + String.join(", ", begin.modes()))
@@ -304,7 +305,7 @@ final class Transactions {
             return;
         }
         host.pause();
-        Transaction transaction = openFor(Kind.OTHER, false, open.server, open.entry);
+        Transaction transaction = openFor(Statement.of(Kind.OTHER), false, open.server, open.entry);
         transaction.server.inTurn(warn, null);
         TransactionEnd ending = ending(transaction, false, host::resume, tag -> {
             if (tag != null) {

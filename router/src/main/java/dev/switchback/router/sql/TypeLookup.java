@@ -9,13 +9,18 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** How a statement reads the catalog of types. A driver may ask about a number that it was shown for another store's type. */
 enum TypeLookup {
     NONE,
     BY_NUMBER,
     BY_ARRAY_OF_NUMBERS,
+    /** asyncpg's, which also gives the numbers of all that those types are made of. */
+    TREE,
     OTHER;
+
+    static final Pattern OF_ASYNCPG = Pattern.compile("\\s*WITH RECURSIVE typeinfo_tree\\(");
 
     private static final int LONGEST_BYTES = 16 << 10;
     private static final int ARRAY_HEADER_BYTES = 20;
@@ -27,6 +32,9 @@ enum TypeLookup {
     static TypeLookup of(CharSequence sql) {
         if (sql.length() > LONGEST_BYTES || !CATALOG.matcher(sql).find()) {
             return NONE;
+        }
+        if (OF_ASYNCPG.matcher(sql).lookingAt()) {
+            return TREE;
         }
         Matcher condition = CONDITION.matcher(sql);
         return !condition.find() ? OTHER : condition.group(1) == null ? BY_NUMBER : BY_ARRAY_OF_NUMBERS;
@@ -54,7 +62,7 @@ enum TypeLookup {
             requireOwnNumbers(isBinary ? value : Unpooled.EMPTY_BUFFER, types);
             return bind.bytes();
         }
-        ByteBuf there = translated(value, isBinary, types);
+        ByteBuf there = this == TREE && isBinary ? translatedArray(value, types) : translated(value, isBinary, types);
         return ByteBufUtil.getBytes(Unpooled.buffer()
                 .writeBytes(bind.bytes(), 0, start)
                 .writeInt(there.readableBytes())
@@ -76,11 +84,23 @@ enum TypeLookup {
                 : value;
     }
 
+    private static ByteBuf translatedArray(ByteBuf array, TypeNumbers types) {
+        ByteBuf there = array.copy();
+        placesIn(array).forEach(at -> there.setInt(at, types.askedAbout(array.getInt(at))));
+        return there;
+    }
+
+    /** Of the numbers in a binary array. */
+    private static IntStream placesIn(ByteBuf array) {
+        return IntStream.iterate(
+                ARRAY_HEADER_BYTES + Integer.BYTES,
+                at -> at + Integer.BYTES <= array.readableBytes(),
+                at -> at + Long.BYTES);
+    }
+
     /** The answer tells the types apart by their own numbers, so the driver gets on only if it is shown those from now on. */
     private static void requireOwnNumbers(ByteBuf array, TypeNumbers types) {
-        for (int at = ARRAY_HEADER_BYTES + Integer.BYTES;
-                at + Integer.BYTES <= array.readableBytes();
-                at += Long.BYTES) {
+        for (int at : placesIn(array).toArray()) {
             int there = types.lookedUp(array.getInt(at));
             if (types.toClient(there) != there) {
                 throw new WireException(PortErrors.cannotFollow("a type's number that another type has there"));

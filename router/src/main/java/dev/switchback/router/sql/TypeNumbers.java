@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An enum or an extension's type has another OID in each store, and drivers remember OIDs. So a type keeps the number by
  * which this session first knew it. One that it has not met passes unchanged, since its driver will look that up. So does one
- * that the driver has been seen to look up by its number, since numbers inside values are not rewritten.
+ * that the driver has been seen to look up by its number, since it goes on to learn its parts' numbers there.
  */
 final class TypeNumbers {
     private static final int FIRST_USER_OID = 16384;
@@ -39,6 +39,7 @@ final class TypeNumbers {
     private final SequencedMap<Destination.Server, Map<Integer, String>> visited = new LinkedHashMap<>(2);
 
     private final Set<String> namesLookedUp = new HashSet<>(2);
+    private final Set<String> namesRegistered = new HashSet<>(2);
     private final UnlistedTypes unlisted = new UnlistedTypes();
     private boolean keepsOtherNumbers;
     private Destination.@Nullable Server server;
@@ -134,6 +135,34 @@ final class TypeNumbers {
             namesLookedUp.add(name);
         }
         return name != null || unlisted.has(number) ? toServer(number) : number;
+    }
+
+    /** As {@link #toServer}, for a question whose answer gets the session's numbers again. */
+    int askedAbout(int number) {
+        return known.containsKey(number) ? toServer(number) : number;
+    }
+
+    /** As {@link #toClient}, in the answer from which a driver learns the type. */
+    int register(int oid) {
+        String name = present.get(oid);
+        if (name != null) {
+            namesRegistered.add(name);
+        }
+        return toClient(oid);
+    }
+
+    /**
+     * As {@link #toClient}, inside a binary value. A driver may have learnt any type that it has not registered from the catalog.
+     *
+     * @param whereDescribed the type's number in the store that described the statement
+     */
+    int insideValue(int oid, int whereDescribed) {
+        String name = present.get(oid);
+        if (name == null) {
+            return whereDescribed;
+        }
+        boolean isTaken = !name.equals(known.getOrDefault(whereDescribed, name));
+        return isTaken || namesRegistered.contains(name) ? toClient(oid) : whereDescribed;
     }
 
     /** Rewrites a RowDescription or a ParameterDescription in place. */

@@ -1,4 +1,4 @@
-SELECT pg_catalog.array_agg(rewritten.oid)::pg_catalog.text, pg_catalog.has_table_privilege('pg_catalog.pg_locks', 'SELECT')
+SELECT pg_catalog.array_agg(rewritten.oid)::pg_catalog.text
 FROM (SELECT c.oid FROM pg_catalog.pg_class c
       WHERE CASE WHEN c.relkind = 'r' AND NOT c.xmax = '0' THEN c.relfilenode NOT IN (0, pg_catalog.pg_relation_filenode(c.oid)) END
       OFFSET 0) rewritten

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After cutover, the new store commits only what the old one has taken. */
 class HolderTest extends PortFixture {
@@ -200,6 +201,20 @@ class HolderTest extends PortFixture {
             router.awaitHeld("outlastHolders").complete(true);
 
             assertThat(client.read()).isEqualTo("E:08007 closed");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void soItIsIfNoAgentCanSayThat() throws Exception {
+        router.hold("outlastHolders");
+        try (RawClient client = client().send(query(WRITE))) {
+            var _ = router.awaitHeld("land");
+            store.terminateSessions();
+
+            router.awaitHeld("outlastHolders").completeExceptionally(new TimeoutException());
+
+            assertSilent(client);
         }
     }
 

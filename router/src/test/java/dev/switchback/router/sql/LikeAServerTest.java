@@ -185,6 +185,22 @@ class LikeAServerTest extends PortFixture {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"ALONE", "OLD", "NEW"})
+    void aReportHasNoSnapshotBeforeItsFirstQuery(String mode) {
+        store.turn(mode);
+        try (RawClient client = client()) {
+            for (String first : List.of(
+                    "SET TRANSACTION DEFERRABLE; SELECT 1",
+                    "SET LOCAL work_mem = 100; SET TRANSACTION ISOLATION LEVEL SERIALIZABLE",
+                    "SET LOCAL transaction_deferrable = on; SELECT 1")) {
+                client.ask("BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY");
+                assertThat(client.ask(first)).as(first).doesNotContain("E:");
+                client.ask("COMMIT");
+            }
+        }
+    }
+
     @Test
     void aProcedureThatCommitsRunsOnceAndTellsItsNoticeOnce() {
         try (RawClient client = client()) {

@@ -41,6 +41,38 @@ class RewrittenTablesTest extends PortFixture {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"count(*) FROM adopted", "count(*) FROM adopted WHERE n = 1"})
+    void soItDoesIfItsRequestGivesTheLockUpAgain(String read) {
+        store.execute("CREATE INDEX ON adopted (n)");
+        try (RawClient client = client()) {
+            client.ask("BEGIN ISOLATION LEVEL REPEATABLE READ; SET LOCAL enable_seqscan = off; SELECT 1");
+            store.execute(REWRITE);
+
+            assertThat(client.ask("SAVEPOINT a; SELECT count(*) FROM notes; ROLLBACK TO a"))
+                    .doesNotContain("40001");
+            assertThat(client.ask("SAVEPOINT a; SELECT 'has ' || " + read + "; ROLLBACK TO a"))
+                    .contains("40001")
+                    .doesNotContain("has 0");
+        }
+    }
+
+    @Test
+    void aSnapshotNeedsNoRightToReadTheLocks() {
+        StandInStore.asSuperuser(store.name, "REVOKE SELECT ON pg_locks FROM PUBLIC");
+        try (RawClient client = client()) {
+            for (String access : new String[] {"READ WRITE", "READ ONLY"}) {
+                client.ask("BEGIN ISOLATION LEVEL REPEATABLE READ, " + access);
+                assertThat(client.ask("TABLE adopted")).as(access).isEqualTo("T D:1 C:SELECT 1 Z:T");
+                client.ask("COMMIT");
+            }
+
+            client.ask("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+            store.execute(REWRITE);
+            assertThat(client.ask("TABLE adopted")).contains("40001");
+        }
+    }
+
     @Test
     void aLoneStatementIsCheckedOnceTheSessionKeepsItsSnapshots() {
         router.beforeCommitSql = "SELECT 1 / (current_setting('transaction_isolation') = 'read committed')::integer";

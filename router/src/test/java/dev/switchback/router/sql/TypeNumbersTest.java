@@ -6,6 +6,7 @@ import static dev.switchback.router.sql.RawClient.parse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -137,6 +138,59 @@ class TypeNumbersTest extends PortFixture {
             cutOver();
 
             assertThat(client.ask("SELECT " + question)).contains("D:" + numberOf(next, type));
+        }
+    }
+
+    @Test
+    void pgjdbcIsToldTheNumberThatItsSessionKnows() {
+        String question =
+                "SELECT pg_type.oid, typname   FROM pg_catalog.pg_type  WHERE typname OPERATOR(pg_catalog.=) 'mood'";
+        try (RawClient client = client()) {
+            client.ask("TABLE moods");
+            cutOver();
+
+            assertThat(client.ask(question)).contains("D:" + numberOf(store, "mood"));
+        }
+    }
+
+    @Test
+    void aRegisteredTypeKeepsItsNumberInsideTheValuesOfANewStatement() {
+        Consumer<ByteBuf> read = RawClient.run("SELECT (1, mood) FROM moods").andThen(SYNC);
+        try (RawClient client = client()) {
+            client.ask("SELECT oid, typarray FROM pg_type t WHERE t.oid = 'mood'::regtype");
+            client.send(read).read();
+            byte[] record = client.firstValue;
+            cutOver();
+
+            client.send(read).read();
+
+            assertThat(client.firstValue).isNotSameAs(record).isEqualTo(record);
+        }
+    }
+
+    @Test
+    void asyncpgsTreeOfTypesHasTheSessionsNumbers() {
+        byte[] pairs = ByteBuffer.allocate(28)
+                .putInt(1)
+                .putInt(0)
+                .putInt(26)
+                .putInt(1)
+                .putInt(1)
+                .putInt(4)
+                .putInt(numberOf(store, "pair[]"))
+                .array();
+        String tree = "WITH RECURSIVE typeinfo_tree(elemtype, oid) AS"
+                + " (SELECT typelem, oid FROM pg_catalog.pg_type ti WHERE ti.oid = any($1::oid[])) TABLE typeinfo_tree";
+        try (RawClient client = client()) {
+            client.ask("SELECT NULL::pair, NULL::pair[]");
+            cutOver();
+
+            assertThat(client.send(parse("", tree)
+                                    .andThen(bindAndRun("", pairs))
+                                    .andThen(SYNC))
+                            .read())
+                    .contains("SELECT 1");
+            assertThat(ByteBuffer.wrap(client.firstValue).getInt()).isEqualTo(numberOf(store, "pair"));
         }
     }
 

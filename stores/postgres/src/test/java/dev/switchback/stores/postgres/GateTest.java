@@ -10,6 +10,7 @@ import dev.switchback.protocol.routing.PortBackends;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.LockHolder;
 import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.sql.Names;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -156,17 +157,60 @@ class GateTest {
                 ExecutorService threads = Executors.newSingleThreadExecutor()) {
             port.begin("ISOLATION LEVEL REPEATABLE READ").run("SELECT 1");
             Future<?> start = threads.submit(() -> move.start());
-            String waitsAtGate =
-                    "SELECT pid FROM pg_locks WHERE NOT granted AND relation::regclass::text LIKE '%.gate'";
-            while (!start.isDone() && move.old.texts(waitsAtGate).isEmpty()) {
-                Thread.sleep(5);
-            }
+            awaitGate(move, start);
 
             port.run("UPDATE people SET n = 1; COMMIT");
 
             start.get();
             assertThat(move.fill().next.getFirst().texts("SELECT DISTINCT n FROM people"))
                     .containsExactly("1");
+        }
+    }
+
+    @Test
+    void soDoesItsEndForOneThatWouldFindThemChanged() throws Exception {
+        try (MoveRig move = MoveRig.ofGroup(SCHEMA).start().detach();
+                Connection agent = move.old.connectOwner();
+                PortSession port = new PortSession(move.old, "main");
+                ExecutorService threads = Executors.newSingleThreadExecutor()) {
+            move.stopAgent();
+            port.begin("ISOLATION LEVEL REPEATABLE READ").run("SELECT 1");
+            Future<?> end = threads.submit(() -> {
+                Database.execute(agent, Names.of(Fixtures.DATASET).template().fill("""
+                        SET lock_timeout = '2min';
+                        SELECT ${code}.raise_fences(array_agg(epoch + 1), array_agg(authority), NULL, false)
+                        FROM (SELECT max(epoch) AS epoch FROM ${move}.fences) latest, (SELECT authority FROM ${state}.fences) each"""));
+                return null;
+            });
+            awaitGate(move, end);
+
+            assertThatCode(() -> port.run("UPDATE people SET n = 1; COMMIT")).doesNotThrowAnyException();
+            end.get();
+        }
+    }
+
+    private static void awaitGate(MoveRig move, Future<?> step) throws SQLException, InterruptedException {
+        String waitsAtGate = "SELECT pid FROM pg_locks WHERE NOT granted AND relation::regclass::text LIKE '%.gate'";
+        while (!step.isDone() && move.old.texts(waitsAtGate).isEmpty()) {
+            Thread.sleep(5);
+        }
+    }
+
+    @Test
+    void aSecondRunShowsIfAStableFunctionCallsAVolatileOne() throws SQLException {
+        String functions = """
+                ;CREATE FUNCTION held() RETURNS boolean STABLE LANGUAGE plpgsql AS 'BEGIN RETURN pg_try_advisory_lock(1); END';
+                CREATE FUNCTION outer_one() RETURNS boolean STABLE RETURN held();
+                CREATE VIEW holding AS SELECT outer_one();
+                CREATE FUNCTION total() RETURNS bigint STABLE LANGUAGE sql AS 'SELECT sum(n) FROM people'""";
+        try (MoveRig move = new MoveRig(SCHEMA + functions, PEOPLE).start();
+                PortSession port = new PortSession(move.old, "main")) {
+            for (String read : List.of("SELECT held()", "SELECT outer_one()", "TABLE holding")) {
+                assertThat(port.call("may_have_effect('" + read + "')"))
+                        .as(read)
+                        .isEqualTo("t");
+            }
+            assertThat(port.call("may_have_effect('SELECT total(), now()')")).isEqualTo("f");
         }
     }
 

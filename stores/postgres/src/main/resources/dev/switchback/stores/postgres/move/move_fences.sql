@@ -253,10 +253,24 @@ BEGIN
   END IF;
 END $switchback$;
 
+-- A snapshot from before a fence's change cannot write. But routed calls wait for that change, so a long reader must not hold it up.
+CREATE FUNCTION ${code}.try_gate() RETURNS void LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _patience text := current_setting('lock_timeout');
+BEGIN
+  PERFORM set_config('lock_timeout', '500ms', true) WHERE _patience::interval < '500ms';
+  PERFORM ${code}.lock_gate(), set_config('lock_timeout', _patience, true);
+EXCEPTION WHEN lock_not_available THEN
+  NULL;
+END $switchback$;
+
 -- The move has ended and this store survives. Until these functions are replaced, its links follow an ordinary shard's orders.
 CREATE FUNCTION ${code}.raise_fences(_epochs bigint[], _authorities bigint[], _boot text, _close boolean)
 RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
+  IF EXISTS (SELECT FROM ${code}.valid_fences WHERE epoch < _epochs[1]) THEN
+    PERFORM ${code}.try_gate();
+  END IF;
   PERFORM pg_advisory_xact_lock(${carrierLock}), pg_advisory_xact_lock(${fenceLock});
   UPDATE ${state}.boot SET admitted = true WHERE token = _boot AND started_at = pg_postmaster_start_time() AND NOT admitted;
   UPDATE ${state}.fences SET epoch = _epochs[slice + 1], authority = _authorities[slice + 1] WHERE epoch < _epochs[slice + 1];

@@ -129,8 +129,16 @@ END $switchback$;
 CREATE FUNCTION ${code}.words_in(_text text) RETURNS text[] IMMUTABLE
 RETURN array_remove(regexp_split_to_array(lower(_text COLLATE "C"), '[\x01-\x2f:-@[-^`{-\x7f]+'), '');
 
+-- The views, tables with policies and functions that these words may name, as far as a volatile function may lie behind them.
+CREATE FUNCTION ${code}.named_by(_words text[], OUT kind text, OUT id oid) RETURNS SETOF record LANGUAGE sql STABLE AS $switchback$
+  SELECT 'relid', oid FROM pg_class WHERE (relkind IN ('v', 'f') OR relrowsecurity) AND ${code}.words_in(relname) <@ _words
+  UNION ALL SELECT 'funcid', oid FROM pg_proc
+  WHERE (provolatile = 'v' OR oid >= 16384) AND prorettype <> 'trigger'::regtype AND 'internal'::regtype <> ALL (proargtypes)
+    AND pronamespace::regnamespace::text !~ '^"?switchback' AND ${code}.words_in(proname) <@ _words
+$switchback$;
+
 -- Whether a second run of this SQL might show: it can reach a volatile function, by its name or through a view, a
--- policy, an operator or a cast. The server itself calls any other function as often as it likes.
+-- policy, an operator, a cast or another function's text.
 CREATE OR REPLACE FUNCTION ${sql}.may_have_effect(_sql text) RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER ${pinned} AS $switchback$
 DECLARE
@@ -143,20 +151,21 @@ BEGIN
   END IF;
   RETURN _words && '{notify,do,call,copy}' OR _sql ~* 'u&"' OR EXISTS (
     WITH RECURSIVE reached(kind, id) AS (
-      SELECT 'relid' COLLATE "C", oid FROM pg_class
-      WHERE (relkind IN ('v', 'f') OR relrowsecurity) AND ${code}.words_in(relname) <@ _words
-      UNION SELECT 'funcid', oid FROM pg_proc
-      WHERE provolatile = 'v' AND prorettype <> 'trigger'::regtype AND 'internal'::regtype <> ALL (proargtypes)
-        AND pronamespace::regnamespace::text !~ '^"?switchback' AND ${code}.words_in(proname) <@ _words
+      SELECT kind COLLATE "C", id FROM ${code}.named_by(_words)
       UNION SELECT 'funcid', oprcode FROM pg_operator WHERE oid >= 16384 AND strpos(_sql, oprname) > 0
       UNION SELECT 'funcid', castfunc FROM pg_cast WHERE oid >= 16384
       UNION
-      SELECT named[1], named[2]::oid
-      FROM reached,
-        LATERAL (SELECT ev_action::text FROM pg_rewrite WHERE ev_class = id AND ev_type = '1'
-                 UNION ALL SELECT polqual::text FROM pg_policy WHERE polrelid = id) t(tree),
-        regexp_matches(tree, '(relid|funcid) (\d+)', 'g') named
-      WHERE kind = 'relid')
+      SELECT behind.* FROM reached r, LATERAL (
+        SELECT named[1] COLLATE "C", named[2]::oid
+        FROM (SELECT ev_action::text FROM pg_rewrite WHERE r.kind = 'relid' AND ev_class = r.id AND ev_type = '1'
+              UNION ALL SELECT polqual::text FROM pg_policy WHERE r.kind = 'relid' AND polrelid = r.id
+              UNION ALL SELECT prosqlbody::text FROM pg_proc WHERE r.kind = 'funcid' AND oid = r.id AND oid >= 16384) t(tree),
+          regexp_matches(tree, '(relid|funcid) (\d+)', 'g') named
+        UNION ALL
+        SELECT named.kind COLLATE "C", named.id
+        FROM (SELECT prosrc FROM pg_proc JOIN pg_language l ON l.oid = prolang
+              WHERE r.kind = 'funcid' AND pg_proc.oid = r.id AND r.id >= 16384 AND lanname NOT IN ('c', 'internal') OFFSET 0) body,
+          ${code}.named_by(${code}.words_in(prosrc)) named) behind)
     SELECT FROM reached
     WHERE CASE kind WHEN 'relid' THEN (SELECT relkind = 'f' FROM pg_class WHERE oid = id)
                     ELSE (SELECT provolatile = 'v' FROM pg_proc WHERE oid = id) END);
