@@ -3229,6 +3229,23 @@ CREATE FUNCTION switchbackfn_leave_requests.label_of(k switchbackfn_leave_reques
   SELECT array_to_string("switchbackfn_leave_requests".parts_of(k), '/')
 $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.labelled_parcel(_link integer, _keys switchbackfn_leave_requests.key[]) RETURNS switchbackfn_leave_requests.parcel
+    LANGUAGE plpgsql STABLE
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _parcel "switchbackfn_leave_requests".parcel;
+  _slices integer[];
+BEGIN
+  SELECT array_agg(coalesce(v.epoch, 0)), array_agg(coalesce(v.counter, 0)), array_agg(((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer) INTO _parcel.epochs, _parcel.counters, _slices
+  FROM unnest(_keys) k LEFT JOIN LATERAL (SELECT epoch, counter FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) v ON true;
+  _parcel.stamps := ARRAY(SELECT CASE WHEN slice = ANY (_slices) THEN stamp END FROM "switchbackmv_leave_requests".fences WHERE link = _link ORDER BY bucket) || "switchbackfn_leave_requests".amendment()::bigint;
+  _parcel.size := cardinality(_keys);
+  _parcel.keys := _keys;
+  _parcel.sequences := CASE WHEN true THEN "switchbackfn_leave_requests".sequences() END;
+  RETURN _parcel;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.lacks_row(_row jsonb) RETURNS boolean
     LANGUAGE plpgsql
     SET search_path TO '$user', 'public', 'pg_temp'
@@ -4313,6 +4330,15 @@ BEGIN
   RETURN true;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.named_by(_words text[], OUT kind text, OUT id oid) RETURNS SETOF record
+    LANGUAGE sql STABLE
+    AS $$
+  SELECT 'relid', oid FROM pg_class WHERE (relkind IN ('v', 'f') OR relrowsecurity) AND "switchbackfn_leave_requests".words_in(relname) <@ _words
+  UNION ALL SELECT 'funcid', oid FROM pg_proc
+  WHERE (provolatile = 'v' OR oid >= 16384) AND prorettype <> 'trigger'::regtype AND 'internal'::regtype <> ALL (proargtypes)
+    AND pronamespace::regnamespace::text !~ '^"?switchback' AND "switchbackfn_leave_requests".words_in(proname) <@ _words
+$$;
+
 CREATE FUNCTION switchbackfn_leave_requests.needs_keys() RETURNS boolean
     LANGUAGE plpgsql STABLE
     AS $$
@@ -5012,9 +5038,9 @@ DECLARE
   _parcel "switchbackfn_leave_requests".parcel;
   _records "switchbackfn_leave_requests".record[];
   _unfit "switchbackfn_leave_requests".key[];
-  _slices integer[];
 BEGIN
   SELECT * INTO _records, _unfit FROM "switchbackfn_leave_requests".read_out(_keys);
+  _parcel := "switchbackfn_leave_requests".labelled_parcel(_link, _keys);
   _parcel.records := _records;
   IF NOT true AND EXISTS (SELECT FROM "switchbackmv_leave_requests".misfits) THEN
     -- As they came, since this store may read them otherwise.
@@ -5022,14 +5048,99 @@ BEGIN
                       FROM (SELECT unnest(_keys) AS key, unnest(_records) AS record) r CROSS JOIN LATERAL (SELECT (r.key).*) k
                       LEFT JOIN LATERAL (SELECT true AS kept, t.record FROM "switchbackmv_leave_requests".misfits t WHERE t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) m ON true);
   END IF;
-  SELECT array_agg(coalesce(v.epoch, 0)), array_agg(coalesce(v.counter, 0)), array_agg(((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer) INTO _parcel.epochs, _parcel.counters, _slices
-  FROM unnest(_keys) k LEFT JOIN LATERAL (SELECT epoch, counter FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) v ON true;
-  _parcel.stamps := ARRAY(SELECT CASE WHEN slice = ANY (_slices) THEN stamp END FROM "switchbackmv_leave_requests".fences WHERE link = _link ORDER BY bucket) || "switchbackfn_leave_requests".amendment()::bigint;
-  _parcel.size := cardinality(_keys);
-  _parcel.keys := _keys;
   _parcel.unfit := "switchbackfn_leave_requests".with_added(_link, _keys, _unfit::text);
   _parcel.units := _units;
-  _parcel.sequences := CASE WHEN true THEN "switchbackfn_leave_requests".sequences() END;
+  RETURN _parcel;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.pack_ahead() RETURNS void
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    SET lock_timeout TO '1ms'
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _own bigint := pg_current_xact_id()::text::bigint;
+  _keys "switchbackfn_leave_requests".key[];
+  _read record;
+  _added "switchbackfn_leave_requests".addition[];
+BEGIN
+  IF current_setting('transaction_isolation') = 'serializable' THEN
+    RETURN;
+  END IF;
+  _keys := ARRAY(SELECT ROW(k1, k2)::"switchbackfn_leave_requests".key FROM "switchbackmv_leave_requests".outbox WHERE xid = _own AND xid <> 0 LIMIT 2000);
+  IF cardinality(_keys) IN (0, 2000) THEN
+    RETURN;
+  END IF;
+  _keys := ARRAY(SELECT DISTINCT unnest(_keys));
+  IF "switchbackfn_leave_requests".fitting(_keys, 2097152) IS NOT NULL THEN
+    RETURN;
+  END IF;
+  _read := "switchbackfn_leave_requests".read_out(_keys);
+  IF "switchbackfn_leave_requests".has_additions(_keys) THEN
+    _added := ARRAY(SELECT ROW(key, jsonb_agg(rows))::"switchbackfn_leave_requests".addition FROM "switchbackfn_leave_requests".added_rows(_keys) GROUP BY key);
+  END IF;
+  UPDATE "switchbackmv_leave_requests".outbox o SET packed = latest.packed
+  FROM (SELECT e.ctid, ARRAY["switchbackfn_leave_requests".amendment()::text, r.record::text, (r.key = ANY (_read._unfit))::text, a.rows::text] AS packed
+        FROM (SELECT unnest(_keys) AS key, unnest(_read._records) AS record) r LEFT JOIN unnest(_added) a USING (key),
+          LATERAL (SELECT (r.key).*) k, LATERAL (-- That of the version which the record k has now.
+SELECT t.ctid, t.xid, t.packed FROM "switchbackmv_leave_requests".outbox t
+WHERE t.link = (0 * 1 + 0 / 1)::integer AND t."k1" = k.k1 AND t."k2" = k.k2
+  AND (t.epoch, t.counter) = (SELECT t.epoch, t.counter FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2)
+ORDER BY t.packed IS NULL LIMIT 1) e
+        WHERE e.xid = _own OFFSET 0) latest
+  WHERE o.ctid = latest.ctid;
+EXCEPTION WHEN OTHERS THEN
+  NULL;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.pack_at_once(_link integer, _keys switchbackfn_leave_requests.key[]) RETURNS switchbackfn_leave_requests.parcel
+    LANGUAGE plpgsql STABLE
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _parcel "switchbackfn_leave_requests".parcel;
+BEGIN
+  IF (SELECT count(*) = cardinality(_keys) AND coalesce(sum(octet_length(e.packed::text)), 0) <= 2097152
+      FROM unnest(_keys) k, LATERAL (-- That of the version which the record k has now.
+SELECT t.ctid, t.xid, t.packed FROM "switchbackmv_leave_requests".outbox t
+WHERE t.link = (0 * 1 + 0 / 1)::integer AND t."k1" = k.k1 AND t."k2" = k.k2
+  AND (t.epoch, t.counter) = (SELECT t.epoch, t.counter FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2)
+ORDER BY t.packed IS NULL LIMIT 1) e WHERE e.packed[1] = "switchbackfn_leave_requests".amendment()::text) IS NOT TRUE THEN
+    RETURN NULL;
+  END IF;
+  _parcel := "switchbackfn_leave_requests".pack_unless_locked(_link, _keys);
+  IF _parcel.size IS NOT NULL OR EXISTS (SELECT FROM "switchbackmv_leave_requests".added) THEN
+    RETURN _parcel;
+  END IF;
+  _parcel := "switchbackfn_leave_requests".labelled_parcel(_link, _keys);
+  SELECT array_agg(packed[2] ORDER BY place), "switchbackfn_leave_requests".unfit_and_added(
+           coalesce(array_agg(key) FILTER (WHERE packed[3]::boolean), '{}')::text,
+           array_agg(ROW(key, packed[4]::jsonb)::"switchbackfn_leave_requests".addition) FILTER (WHERE packed[4] IS NOT NULL))
+  INTO _parcel.records, _parcel.unfit
+  FROM (SELECT ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key AS key, k.ordinality AS place, e.packed
+        FROM unnest(_keys) WITH ORDINALITY k, LATERAL (-- That of the version which the record k has now.
+SELECT t.ctid, t.xid, t.packed FROM "switchbackmv_leave_requests".outbox t
+WHERE t.link = (0 * 1 + 0 / 1)::integer AND t."k1" = k.k1 AND t."k2" = k.k2
+  AND (t.epoch, t.counter) = (SELECT t.epoch, t.counter FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2)
+ORDER BY t.packed IS NULL LIMIT 1) e) entries;
   RETURN _parcel;
 END $$;
 
@@ -5198,6 +5309,16 @@ CREATE FUNCTION switchbackfn_leave_requests.pack_to_reconcile(_link integer, _ep
 BEGIN
   PERFORM "switchbackfn_leave_requests".require_reconciling(_link, _epoch);
   RETURN "switchbackfn_leave_requests".pack_keys(_link, _parts);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.pack_unless_locked(_link integer, _keys switchbackfn_leave_requests.key[]) RETURNS switchbackfn_leave_requests.parcel
+    LANGUAGE plpgsql STABLE
+    SET lock_timeout TO '20ms'
+    AS $$
+BEGIN
+  RETURN "switchbackfn_leave_requests".pack(_link, _keys, NULL);
+EXCEPTION WHEN lock_not_available THEN
+  RETURN NULL;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.pack_with_riders(_link integer, _keys switchbackfn_leave_requests.key[], _of_all boolean) RETURNS switchbackfn_leave_requests.parcel
@@ -5985,6 +6106,9 @@ CREATE FUNCTION switchbackfn_leave_requests.raise_fences(_epochs bigint[], _auth
     LANGUAGE plpgsql
     AS $$
 BEGIN
+  IF EXISTS (SELECT FROM "switchbackfn_leave_requests".valid_fences WHERE epoch < _epochs[1]) THEN
+    PERFORM "switchbackfn_leave_requests".try_gate();
+  END IF;
   PERFORM pg_advisory_xact_lock(1398227460, 1038803020), pg_advisory_xact_lock(1398227456, 1038803020);
   UPDATE "switchback_leave_requests".boot SET admitted = true WHERE token = _boot AND started_at = pg_postmaster_start_time() AND NOT admitted;
   UPDATE "switchback_leave_requests".fences SET epoch = _epochs[slice + 1], authority = _authorities[slice + 1] WHERE epoch < _epochs[slice + 1];
@@ -7024,7 +7148,8 @@ BEGIN
        LATERAL (SELECT relation UNION SELECT relid FROM pg_partition_tree(relation)) tree(member)
   WHERE pg_relation_filenode(member) IS NOT NULL
     AND NOT EXISTS (SELECT FROM pg_class c WHERE c.oid = member AND c.relfilenode = pg_relation_filenode(member) OFFSET 0)
-    AND (NOT _only_used OR current_setting('track_counts') = 'off' OR pg_stat_get_xact_numscans(member) > 0
+    AND (NOT _only_used OR current_setting('track_counts') = 'off'
+         OR pg_stat_get_xact_numscans(member) + pg_stat_get_xact_blocks_fetched(member) > 0
          OR EXISTS (SELECT FROM pg_index WHERE indrelid = member AND pg_stat_get_xact_numscans(indexrelid) > 0)
          OR EXISTS (SELECT FROM pg_locks held WHERE held.pid = pg_backend_pid() AND held.relation = member));
   IF FOUND THEN
@@ -9441,6 +9566,7 @@ DECLARE
   _places integer[];
   _whole record;
   _oldest xid8;
+  _spans_links boolean;
 BEGIN
   SELECT bool_and(f.alone), array_agg(f.epoch ORDER BY f.bucket) INTO alone, epochs FROM "switchbackfn_leave_requests".valid_fences f WHERE link = _link;
   IF take.epochs IS NULL THEN
@@ -9457,12 +9583,19 @@ BEGIN
     _keys := ARRAY(SELECT DISTINCT unnest(_keys) ORDER BY 1);
   END IF;
   more := cardinality(_keys) = _limit;
+  _spans_links := _keys <> '{}' AND 1 > 1 AND "switchbackfn_leave_requests".spans_links(_link, _oldest);
+  IF true AND _keys <> '{}' AND NOT (more OR _spans_links) THEN
+    parcel := "switchbackfn_leave_requests".pack_at_once(_link, _keys);
+    IF (parcel).size IS NOT NULL THEN
+      RETURN;
+    END IF;
+  END IF;
   IF cardinality(_keys) > 1 THEN
     _fitting := coalesce("switchbackfn_leave_requests".parcelful(_keys), cardinality(_keys));
     more := more OR _fitting < cardinality(_keys);
     _keys := _keys[:_fitting];
   END IF;
-  IF more OR _keys <> '{}' AND 1 > 1 AND "switchbackfn_leave_requests".spans_links(_link, _oldest) THEN
+  IF more OR _spans_links THEN
     SELECT array_agg(key ORDER BY place), array_agg(place ORDER BY place) INTO _awaited, _places
     FROM (SELECT ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key AS key, min(k.ordinality) AS place FROM unnest("switchbackfn_leave_requests".keys_of(_first)) WITH ORDINALITY k
           WHERE EXISTS (SELECT FROM "switchbackmv_leave_requests".outbox t WHERE link = _link AND t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) GROUP BY 1) unsettled;
@@ -9800,6 +9933,18 @@ BEGIN
   RETURN NULL;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.try_gate() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _patience text := current_setting('lock_timeout');
+BEGIN
+  PERFORM set_config('lock_timeout', '500ms', true) WHERE _patience::interval < '500ms';
+  PERFORM "switchbackfn_leave_requests".lock_gate(), set_config('lock_timeout', _patience, true);
+EXCEPTION WHEN lock_not_available THEN
+  NULL;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.try_items(_link integer, _items switchbackfn_leave_requests.item[], _replace boolean, _is_half boolean DEFAULT false) RETURNS SETOF switchbackfn_leave_requests.rejection
     LANGUAGE plpgsql
     AS $$
@@ -9899,6 +10044,13 @@ BEGIN
     SELECT _run, abs(s.xid), CASE status WHEN 'aborted' THEN 'LOST' ELSE 'OPEN' END, 0, n::integer FROM slotted s
     WHERE (status = 'in progress' OR status = 'aborted' AND s.xid > 0)
       AND NOT EXISTS (SELECT FROM prepared p WHERE (p.run, p.xid) = (_run, abs(s.xid)));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.unfit_and_added(_unfit text, _added switchbackfn_leave_requests.addition[]) RETURNS text
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN CASE WHEN _added <> '{}' THEN '+' || ARRAY[_unfit, _added::text]::text ELSE _unfit END;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.unfit_keys(_parcel switchbackfn_leave_requests.parcel) RETURNS switchbackfn_leave_requests.key[]
@@ -10342,7 +10494,7 @@ BEGIN
            OR a.amendment = "switchbackfn_leave_requests".amendment() AND (SELECT reconciling FROM "switchbackmv_leave_requests".links WHERE link = _link)) found
       GROUP BY key);
   END IF;
-  RETURN CASE WHEN _added <> '{}' THEN '+' || ARRAY[_unfit, _added::text]::text ELSE _unfit END;
+  RETURN "switchbackfn_leave_requests".unfit_and_added(_unfit, _added);
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.with_hstore_texts(_fields jsonb, _names text[]) RETURNS jsonb
@@ -11051,6 +11203,9 @@ BEGIN
   IF current_setting('transaction_isolation') NOT LIKE 'read%committed' THEN
     PERFORM "switchbackfn_leave_requests".require_no_rewrite(tables, true) FROM "switchback_leave_requests".state;
   END IF;
+  IF current_setting('switchback.captured', true) = 'on' THEN
+    PERFORM "switchbackfn_leave_requests".pack_ahead();
+  END IF;
   IF current_setting('synchronous_standby_names') <> '' THEN
     PERFORM pg_logical_emit_message(true, 'switchback', '');
     -- Only a warning tells that the wait was cancelled.
@@ -11284,20 +11439,21 @@ BEGIN
   END IF;
   RETURN _words && '{notify,do,call,copy}' OR _sql ~* 'u&"' OR EXISTS (
     WITH RECURSIVE reached(kind, id) AS (
-      SELECT 'relid' COLLATE "C", oid FROM pg_class
-      WHERE (relkind IN ('v', 'f') OR relrowsecurity) AND "switchbackfn_leave_requests".words_in(relname) <@ _words
-      UNION SELECT 'funcid', oid FROM pg_proc
-      WHERE provolatile = 'v' AND prorettype <> 'trigger'::regtype AND 'internal'::regtype <> ALL (proargtypes)
-        AND pronamespace::regnamespace::text !~ '^"?switchback' AND "switchbackfn_leave_requests".words_in(proname) <@ _words
+      SELECT kind COLLATE "C", id FROM "switchbackfn_leave_requests".named_by(_words)
       UNION SELECT 'funcid', oprcode FROM pg_operator WHERE oid >= 16384 AND strpos(_sql, oprname) > 0
       UNION SELECT 'funcid', castfunc FROM pg_cast WHERE oid >= 16384
       UNION
-      SELECT named[1], named[2]::oid
-      FROM reached,
-        LATERAL (SELECT ev_action::text FROM pg_rewrite WHERE ev_class = id AND ev_type = '1'
-                 UNION ALL SELECT polqual::text FROM pg_policy WHERE polrelid = id) t(tree),
-        regexp_matches(tree, '(relid|funcid) (\d+)', 'g') named
-      WHERE kind = 'relid')
+      SELECT behind.* FROM reached r, LATERAL (
+        SELECT named[1] COLLATE "C", named[2]::oid
+        FROM (SELECT ev_action::text FROM pg_rewrite WHERE r.kind = 'relid' AND ev_class = r.id AND ev_type = '1'
+              UNION ALL SELECT polqual::text FROM pg_policy WHERE r.kind = 'relid' AND polrelid = r.id
+              UNION ALL SELECT prosqlbody::text FROM pg_proc WHERE r.kind = 'funcid' AND oid = r.id AND oid >= 16384) t(tree),
+          regexp_matches(tree, '(relid|funcid) (\d+)', 'g') named
+        UNION ALL
+        SELECT named.kind COLLATE "C", named.id
+        FROM (SELECT prosrc FROM pg_proc JOIN pg_language l ON l.oid = prolang
+              WHERE r.kind = 'funcid' AND pg_proc.oid = r.id AND r.id >= 16384 AND lanname NOT IN ('c', 'internal') OFFSET 0) body,
+          "switchbackfn_leave_requests".named_by("switchbackfn_leave_requests".words_in(prosrc)) named) behind)
     SELECT FROM reached
     WHERE CASE kind WHEN 'relid' THEN (SELECT relkind = 'f' FROM pg_class WHERE oid = id)
                     ELSE (SELECT provolatile = 'v' FROM pg_proc WHERE oid = id) END);
@@ -12608,7 +12764,8 @@ CREATE TABLE switchbackmv_leave_requests.outbox (
     epoch bigint NOT NULL,
     counter bigint NOT NULL,
     xid bigint NOT NULL,
-    poster xid8 DEFAULT pg_current_xact_id() NOT NULL
+    poster xid8 DEFAULT pg_current_xact_id() NOT NULL,
+    packed text[]
 )
 WITH (vacuum_truncate=off);
 

@@ -3902,7 +3902,8 @@ BEGIN
        LATERAL (SELECT relation UNION SELECT relid FROM pg_partition_tree(relation)) tree(member)
   WHERE pg_relation_filenode(member) IS NOT NULL
     AND NOT EXISTS (SELECT FROM pg_class c WHERE c.oid = member AND c.relfilenode = pg_relation_filenode(member) OFFSET 0)
-    AND (NOT _only_used OR current_setting('track_counts') = 'off' OR pg_stat_get_xact_numscans(member) > 0
+    AND (NOT _only_used OR current_setting('track_counts') = 'off'
+         OR pg_stat_get_xact_numscans(member) + pg_stat_get_xact_blocks_fetched(member) > 0
          OR EXISTS (SELECT FROM pg_index WHERE indrelid = member AND pg_stat_get_xact_numscans(indexrelid) > 0)
          OR EXISTS (SELECT FROM pg_locks held WHERE held.pid = pg_backend_pid() AND held.relation = member));
   IF FOUND THEN
@@ -6760,6 +6761,7 @@ BEGIN
   IF current_setting('transaction_isolation') NOT LIKE 'read%committed' THEN
     PERFORM "switchbackfn_employees".require_no_rewrite(tables, true) FROM "switchback_employees".state;
   END IF;
+
   IF current_setting('synchronous_standby_names') <> '' THEN
     PERFORM pg_logical_emit_message(true, 'switchback', '');
     -- Only a warning tells that the wait was cancelled.
