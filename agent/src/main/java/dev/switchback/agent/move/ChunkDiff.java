@@ -46,9 +46,8 @@ record ChunkDiff(Ends ends, Epoch readmit, MigrationOrders.@Nullable RepairSourc
         return differences;
     }
 
-    /** Mends all of the chunk in one transaction, since records that have traded unique values fit only together. */
-    Map<List<String>, String> differencesAsOne(@Nullable List<String> from, @Nullable List<String> upto) {
-        return examine(new Digests(ends).unequal(from, upto));
+    List<List<String>> differingAmong(List<List<String>> keys) {
+        return List.copyOf(examine(keys).keySet());
     }
 
     private Map<List<String>, String> examine(List<List<String>> keys) {

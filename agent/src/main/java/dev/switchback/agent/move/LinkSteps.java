@@ -147,7 +147,7 @@ final class LinkSteps {
         ends.drain(from);
         refreshes.repeatIn(List.of(to));
         if (from.equals(next)) {
-            new LoadCarrier(ends, dataset, attempt).carry();
+            new LoadCarrier(ends, dataset, attempt, isAllForOld()).carry();
         }
         // It has the slices still, if their handoff to the other end was called off before it began.
         try (Fences.Hold held = holdIfOpen(to, ofTarget, epochs)) {
@@ -296,7 +296,7 @@ final class LinkSteps {
         Standing ofOld = old.installed(dataset, attempt);
         boolean drainFirst = LinkWork.move(dataset).drainFirst();
         if (drainFirst && ofOld.valid() && !ofOld.alone()) {
-            new LoadCarrier(ends, dataset, attempt).carryIfAnsweredWithin(LAST_DRAIN);
+            new LoadCarrier(ends, dataset, attempt, false).carryIfAnsweredWithin(LAST_DRAIN);
         }
         try (Fences.Hold held = drainFirst ? holdIfOpen(old, ofOld, everySlice()) : Fences.Hold.none(old.fences())) {
             if (drainFirst) {

@@ -7,11 +7,14 @@ import dev.switchback.stores.api.Held;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.api.StoreException.Kind;
 import java.time.Duration;
+import java.util.Set;
 
 /** Ends each transaction that this agent has in the new store: a lone write, a group, a batch, or a repair. */
 record RoutedHolder(Commit commit, Distance distance) implements Committer {
     /** The code of a write that the old store's fence has turned away. */
     static final String STALE = "stale_epoch";
+
+    private static final Set<String> CLASHES = Set.of("23505", "23P01");
 
     @Override
     public void commit(Held transaction) {
@@ -53,7 +56,11 @@ record RoutedHolder(Commit commit, Distance distance) implements Committer {
         return switch (no.cause()) {
             case MISFIT -> {
                 String misfit = "the write does not fit the old store, which is kept until contract";
-                yield new StoreException(Kind.REJECTED, "misfit", misfit, null)
+                yield new StoreException(
+                                Kind.REJECTED,
+                                "misfit",
+                                CLASHES.contains(no.sqlState()) ? StoreException.CLASH : misfit,
+                                null)
                         .tellingTheWriter(misfit + ": " + no.message());
             }
             case BUSY -> new StoreException(Kind.CONTENDED, "shard_busy", no.message(), null);

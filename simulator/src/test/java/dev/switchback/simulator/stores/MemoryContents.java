@@ -85,6 +85,11 @@ record MemoryContents(MemorySide side) implements Contents {
     }
 
     @Override
+    public void resendAsOne(Collection<List<String>> keys) {
+        resend(keys);
+    }
+
+    @Override
     public void takeBack(Parcel fromMirror) {
         storeThoseServed(MemoryExport.of(fromMirror).items().stream()
                 .filter(item -> item.version().equals(side.disk().versionOf(item.key())))

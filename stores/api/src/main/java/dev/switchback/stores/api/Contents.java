@@ -64,6 +64,9 @@ public interface Contents {
     /** Sends again those that it is the authority for. */
     void resend(Collection<List<String>> keys);
 
+    /** The same in one transaction, which is {@code REJECTED} if it is too large or the mirror refuses it. */
+    void resendAsOne(Collection<List<String>> keys);
+
     /** Takes the mirror's records for those that it is the authority for, where the versions are equal. */
     void takeBack(Parcel fromMirror);
 }

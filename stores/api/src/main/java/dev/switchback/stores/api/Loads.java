@@ -26,6 +26,9 @@ public interface Loads {
     /** Those that were so noted while the link served at a later epoch than this one, if none has come since. */
     Optional<Uncarried> seenAfter(Epoch epoch);
 
+    /** Closes the store as a restart would, so that a readmit carries what is too large for one transaction. */
+    void askForReadmit();
+
     /** The stores agree up to this key, or throughout if there is none. */
     void noteCarried(Uncarried loads, @Nullable List<String> upto);
 }

@@ -33,6 +33,10 @@ public final class StoreException extends RuntimeException {
     public static final String UNSHAREABLE =
             "the tables' triggers or functions could tell that clients share a transaction, so each gets its own";
 
+    /** The message of a write that a unique or exclusion rule of a move's old store has {@code REJECTED}. */
+    public static final String CLASH =
+            "the write does not fit the old store, where another record has one of its unique values";
+
     /** Only {@code LOST} may have taken effect. */
     public enum Kind {
         /** No connection could be had. */
@@ -102,6 +106,10 @@ public final class StoreException extends RuntimeException {
 
     public boolean isUnshareable() {
         return kind == Kind.CONTENDED && getMessage().equals(UNSHAREABLE);
+    }
+
+    public boolean isClash() {
+        return kind == Kind.REJECTED && getMessage().equals(CLASH);
     }
 
     public Kind kind() {

@@ -11,6 +11,7 @@ import java.sql.SQLException;
 import java.util.Collections;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A move's rollback first gives the old store what has reached only the new one. */
@@ -58,17 +59,41 @@ class MoveWayBackTest {
     @Test
     void aRollbackThatComesAsAReadmitCarriesItToo() throws SQLException {
         try (MoveRig rig = MoveRig.ofGroup(
-                "CREATE TABLE items (id int PRIMARY KEY, code int UNIQUE NOT NULL); INSERT INTO items SELECT n, n FROM generate_series(1, 40) n")) {
+                "CREATE TABLE items (id int PRIMARY KEY, code int UNIQUE NOT NULL); INSERT INTO items SELECT n, n FROM generate_series(1, 5100) n")) {
             rig.start()
                     .fill()
                     .cutOver()
                     .next
                     .getFirst()
-                    .alter(WayBackTest.load("items", "code = -code") + WayBackTest.load("items", "code = 41 - id"));
+                    .alter(WayBackTest.load("items", "code = -code") + WayBackTest.load("items", "code = 5101 - id"));
 
             rig.backUp(rig.next.getFirst()).restore();
             assertThat(rig.beginHandoff(true).readmit().awaitRoutes().old.texts("SELECT DISTINCT id + code FROM items"))
-                    .containsOnly("41");
+                    .containsOnly("5101");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5100, 0", "1800, 10000"})
+    void aTradeOfManyUniqueValuesArrivesByAReadmitIfNoTransactionHoldsIt(int rows, int width) throws SQLException {
+        try (MoveRig rig = MoveRig.ofGroup("""
+                CREATE TABLE items (id int PRIMARY KEY, code int UNIQUE NOT NULL, note text);
+                INSERT INTO items SELECT n, n, repeat('x', %d) FROM generate_series(1, %d) n""".formatted(width, rows))) {
+            rig.start()
+                    .fill()
+                    .cutOver()
+                    .next
+                    .getFirst()
+                    .alter(WayBackTest.load("items", "code = -code")
+                            + WayBackTest.load("items", "code = " + rows + " - id"));
+
+            rig.beginHandoff(true);
+            if (width > 0) {
+                rig.readmit();
+            }
+
+            assertThat(rig.awaitRoutes().old.texts("SELECT DISTINCT id + code FROM items"))
+                    .containsExactly(String.valueOf(rows));
         }
     }
 

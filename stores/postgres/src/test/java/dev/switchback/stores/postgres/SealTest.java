@@ -427,8 +427,10 @@ class SealTest {
                         StoreException.class, e -> assertThat(e.kind()).isEqualTo(StoreException.Kind.REJECTED));
         assertThat(next.texts(BALANCES)).containsExactly("0", "0", "0");
 
+        String run = rig.side(false).look(rig.orders(), "").orElseThrow().boot();
         seals.askForReadmit(lost);
         assertThat(rig.side(false).fences().read().orElseThrow().valid()).isFalse();
+        assertThat(rig.side(false).look(rig.orders(), "").orElseThrow().boot()).isNotEqualTo(run);
     }
 
     @Test

@@ -97,7 +97,7 @@ record PostgresContents(DatasetShard datasetShard, int link, CommitMode ending) 
     @Override
     public void resend(Collection<List<String>> keys) {
         try {
-            calls().write(ending, "resend(?::text[])", Parcels.parts(keys));
+            resendAsOne(keys);
         } catch (StoreException e) {
             if (e.kind() != StoreException.Kind.REJECTED) {
                 throw e;
@@ -108,6 +108,11 @@ record PostgresContents(DatasetShard datasetShard, int link, CommitMode ending) 
                 resend(all.subList(all.size() / 2, all.size()));
             }
         }
+    }
+
+    @Override
+    public void resendAsOne(Collection<List<String>> keys) {
+        calls().write(ending, "resend(?::text[])", Parcels.parts(keys));
     }
 
     @Override

@@ -59,6 +59,13 @@ public record PostgresLoads(DatasetShard datasetShard, int link) implements Load
     }
 
     @Override
+    public void askForReadmit() {
+        try (Session session = datasetShard.server().background()) {
+            session.execute(template().render("move/move_loads#ask_for_readmit"));
+        }
+    }
+
+    @Override
     public void noteCarried(Uncarried loads, @Nullable List<String> upto) {
         try (Session session = datasetShard.server().background()) {
             session.texts(template().render("move/move_loads#note"), Parcels.parameters(link, loads.mark(), upto));

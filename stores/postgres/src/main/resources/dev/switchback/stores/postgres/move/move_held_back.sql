@@ -91,7 +91,13 @@ BEGIN
   END LOOP;
 END $switchback$;
 
+-- Whether it would take too long to try them all again at each landing.
+CREATE FUNCTION ${code}.many_clash() RETURNS boolean LANGUAGE sql STABLE AS $switchback$
+  SELECT EXISTS (SELECT FROM ${code}.held_back WHERE clash OFFSET 1000)
+$switchback$;
+
 -- Whether it has stored the items as one. Where they clash it deletes their rows first, or else parks them.
+-- That takes a statement for each row, so for many it is left to store_in_parts.
 CREATE FUNCTION ${code}.store_as_one(_link integer, _items ${code}.item[], _clash boolean) RETURNS boolean LANGUAGE plpgsql AS $switchback$
 DECLARE
   _stored boolean := NOT EXISTS (SELECT FROM ${code}.try_items(_link, _items, false));
@@ -99,7 +105,7 @@ BEGIN
   IF _clash AND NOT _stored AND ${code}.may_replace() THEN
     _stored := NOT EXISTS (SELECT FROM ${code}.try_items(_link, _items, true));
   END IF;
-  IF _clash AND NOT _stored THEN
+  IF _clash AND NOT _stored AND NOT ${code}.many_clash() THEN
     PERFORM set_config(${parking}, 'on', true);
     _stored := NOT EXISTS (SELECT FROM ${code}.try_items(_link, _items, false));
     PERFORM set_config(${parking}, '', true);
@@ -154,7 +160,7 @@ BEGIN
     WHERE l.link = _link AND l.reconciling AND NOT i.unfit
     RETURNING clash)
   SELECT count(*), count(*) FILTER (WHERE clash) INTO _kept, _clashing FROM kept;
-  IF _kept = 0 OR NOT ${code}.lock_reconciling_links() OR (
+  IF _kept = 0 OR ${code}.many_clash() OR NOT ${code}.lock_reconciling_links() OR (
     SELECT count(*) > ${unitRecords} OR sum(octet_length(record)) > ${unitBytes} OR count(added) > 0
     FROM (TABLE ${code}.held_back LIMIT ${unitRecords} + 1) few)
   THEN
@@ -247,6 +253,11 @@ BEGIN
   PERFORM ${code}.enter_as_mirror(_link, array_fill(_epoch, ARRAY[${buckets}]));
   PERFORM ${code}.lock_link(link) FROM (SELECT link FROM ${move}.links WHERE reconciling ORDER BY link) l;
   PERFORM ${code}.prune_held_back();
+  IF ${code}.many_clash() AND NOT EXISTS (SELECT FROM ${code}.held_back WHERE added IS NOT NULL) THEN
+    IF ${code}.store_held_back(_link, true) THEN
+      RETURN NULL;
+    END IF;
+  END IF;
   LOOP
     BEGIN
       EXECUTE array_to_string(_altering || ''::text, ' DEFERRABLE;');

@@ -174,8 +174,10 @@ CREATE FUNCTION ${code}.is_clash(_state text, _constraint text) RETURNS boolean 
       OR _constraint = 'switchback_misfit' AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = ANY (${tables}) AND attidentity = 'a')
 $switchback$;
 
--- Stores the items in one subtransaction. When that fails, halving finds the units at fault.
-CREATE FUNCTION ${code}.try_items(_link integer, _items ${code}.item[], _replace boolean, _is_half boolean DEFAULT false)
+-- Stores the items in one subtransaction. When that fails, halving finds the units at fault. Once _many_clash in the old store, that
+-- would outlast the call, so it rejects a half that clashes whole. What it has rejected is stored as one in any case.
+CREATE FUNCTION ${code}.try_items(_link integer, _items ${code}.item[], _replace boolean, _is_half boolean DEFAULT false,
+                                  _many_clash boolean DEFAULT false)
 RETURNS SETOF ${code}.rejection LANGUAGE plpgsql AS $switchback$
 #variable_conflict use_column
 DECLARE
@@ -184,6 +186,7 @@ DECLARE
   _reason text;
   _units bigint[];
   _middle bigint;
+  _first_half ${code}.rejection[];
   _context text;
   _constraint text;
 BEGIN
@@ -205,14 +208,18 @@ EXCEPTION WHEN OTHERS OR query_canceled OR assert_failure THEN
     RAISE;
   ELSIF (CASE WHEN NOT _is_half THEN ${code}.drop_idle_keys() END) THEN
     RETURN QUERY SELECT * FROM ${code}.try_items(_link, _items, _replace);
-  ELSIF cardinality(_units) = 1 THEN
-    RETURN NEXT ROW(_units[1], _reason, SQLERRM, ${code}.is_clash(SQLSTATE, _constraint));
+  ELSIF cardinality(_units) = 1 OR _many_clash AND SQLSTATE IN ('23505', '23P01') THEN
+    RETURN QUERY SELECT unnest(_units), _reason, SQLERRM, ${code}.is_clash(SQLSTATE, _constraint);
   ELSE
     _middle := _units[cardinality(_units) / 2];
+    _first_half := ARRAY(SELECT r FROM ${code}.try_items(_link, ARRAY(SELECT i FROM unnest(_items) i
+      WHERE unit <= _middle), _replace, true, _many_clash) r);
+    IF ${isOld} AND (SELECT count(*) FROM unnest(_first_half) WHERE clash) >= 16 THEN
+      _many_clash := ${code}.may_replace();
+    END IF;
+    RETURN QUERY SELECT * FROM unnest(_first_half);
     RETURN QUERY SELECT * FROM ${code}.try_items(_link, ARRAY(SELECT i FROM unnest(_items) i
-      WHERE unit <= _middle), _replace, true);
-    RETURN QUERY SELECT * FROM ${code}.try_items(_link, ARRAY(SELECT i FROM unnest(_items) i
-      WHERE unit > _middle), _replace, true);
+      WHERE unit > _middle), _replace, true, _many_clash);
   END IF;
 END $switchback$;
 

@@ -39,6 +39,12 @@ ON CONFLICT (link) DO UPDATE SET epoch = excluded.epoch, mark = excluded.mark RE
 -- name: owed
 SELECT mark, after FROM (${uncarried}) u JOIN ${code}.loads_seen USING (link, mark) WHERE link = ? AND epoch > ?
 
+-- name: ask_for_readmit
+DO $switchback$ BEGIN
+  PERFORM ${code}.lock_fences(250);
+  DELETE FROM ${state}.boot;
+END $switchback$;
+
 -- name: only_here
 -- The tables of a store that has served, whose loads no rollback has carried.
 SELECT relation FROM (${loaded}) l JOIN ${code}.bypassed USING (relation)

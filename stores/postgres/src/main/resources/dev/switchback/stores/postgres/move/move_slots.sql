@@ -275,13 +275,13 @@ BEGIN
   END IF;
 END $switchback$;
 
--- As a restart would, it leaves no transaction past the fences.
+-- As a restart would, it leaves no transaction past the fences. It ends the run, since the controllers readmit each only once.
 CREATE FUNCTION ${code}.ask_for_readmit(_link integer, _run bigint, _xid bigint, _number integer) RETURNS void
 LANGUAGE plpgsql AS $switchback$
 BEGIN
   PERFORM ${code}.lock_fences(250);
   IF ${code}.lock_lost(_link, _run, _xid, _number) THEN
-    UPDATE ${move}.fences SET boot = '' WHERE link = _link;
+    DELETE FROM ${state}.boot;
   END IF;
 END $switchback$;
 
