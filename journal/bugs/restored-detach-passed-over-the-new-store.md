@@ -1,5 +1,5 @@
 # A restored detach passed over a later cutover
-Status: fixed, unless the new store is silent. Row: none. Check: `oper-restored-detach-ignores-new-store`
+Status: fixed. Row: none. Check: `oper-restored-detach-ignores-new-store`
 
 ## Who found it
 An independent tester (a model).
@@ -24,5 +24,7 @@ A detached move's old server that restarts waits up to 15 s longer if the new st
 ## What failed on the way
 The first form asked once, for 3 s. The test then failed at a load average of 300 and passed at 120. We did not see why that question failed, and took it for a busy store.
 
-## What is left
-A new store that does not answer then is taken for gone. Waiting for it would undo what a detach is for, and neither restored disk has any trace of the later steps.
+## A new store that is silent
+It was at first taken for gone, since waiting for it would undo what a detach is for. But that holds for an ordinary restart, and the controllers know when they have been recovered themselves.
+The agent now says that it got no answer, and goes on asking. Recovered controllers then keep the dataset in `recovering`, until that store answers or `--old-store-lost-nothing` is given.
+`RecoveryTest.aDetachedMoveWhoseOldServerRestartedTooWaitsForItsNewStoreOrTheStatement` shows both ways on. It costs one more command after such a recovery.

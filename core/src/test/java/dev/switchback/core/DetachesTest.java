@@ -522,6 +522,62 @@ class DetachesTest {
         assertThat(move.restart(link.old).settle().status().phase()).isEqualTo(Phase.VERIFIED);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void butUntilItHasCaughtUpThatDiskWaitsForALaterOneOrForStart(boolean laterDisk) {
+        MoveScenario move = withTheNewStoreDead();
+        ModelLink link = move.links().getFirst();
+        Epoch early = link.epoch;
+        Epoch late = move.run(DETACH).settle().run(START).settle().links().getFirst().epoch;
+        link.epoch = early;
+        move.leave.forEach(move::restart);
+
+        MigrationStatus status = move.restart(link.old).settle().status();
+
+        assertThat(link.epoch).isEqualTo(early);
+        assertThat(status.busy()).isFalse();
+        assertThat(status.blockers().toString()).contains("from before the detach", "start FILE");
+        if (laterDisk) {
+            link.epoch = late;
+            move.restart(link.old);
+        } else {
+            move.run(START);
+        }
+        assertThat(move.settle().status().phase()).isEqualTo(Phase.VERIFIED);
+    }
+
+    @Test
+    void soDoesOneThatComesWhileAnotherServersDetachIsLifted() {
+        MoveScenario move = withTheNewStoreDead();
+        ModelLink first = move.links().getFirst();
+        ModelLink last = move.links().getLast();
+        Epoch early = last.epoch;
+        move.run(DETACH).settle();
+        first.epoch = early;
+        move.restart(first.old).settle();
+        assertThat(move.rules.actions()).contains("detach_lifted");
+
+        last.epoch = early;
+        move.leave.forEach(move::restart);
+
+        assertThat(move.restart(last.old).settle().links().getLast().epoch).isEqualTo(early);
+        assertThat(move.run(START).settle().status().phase()).isEqualTo(Phase.VERIFIED);
+    }
+
+    @Test
+    void andOneThatLacksTheWritesOfTheDetachBeforeTheLast() {
+        MoveScenario move = withTheNewStoreDead();
+        ModelLink link = move.links().getFirst();
+        Epoch early = link.epoch;
+        move.run(DETACH).settle().links().forEach(each -> each.lastWrittenAlone = each.epoch);
+        move.run(START).settle().run(DETACH).settle();
+        link.epoch = early;
+        move.links().get(1).epoch = early;
+        move.leave.forEach(move::restart);
+
+        assertThat(move.restart(link.old).settle().links().getFirst().epoch).isEqualTo(early);
+    }
+
     @Test
     void aDetachedStoreIsNotEmptiedWhileTheOldServerIsAway() {
         MoveScenario move = MoveScenario.cutOver().run(DETACH).settle();

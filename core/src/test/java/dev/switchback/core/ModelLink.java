@@ -141,7 +141,9 @@ final class ModelLink {
                 false,
                 new ShardProgress(0, 0, 0, 0, 0, null, waiting),
                 old.up ? old.boot() : null,
-                old.up && !target.up ? epoch : null,
+                old.up && !target.up && (oldRestarted || migration.stage() != MigrationOrders.Stage.DETACHED)
+                        ? epoch
+                        : null,
                 lastWrittenAlone);
     }
 

@@ -28,6 +28,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The controllers go back to an earlier state, and the stores do not. */
@@ -216,6 +218,29 @@ class RecoveryTest {
         assertThat(move.report().rules.reply(MoveScenario.DETACH).epoch().value())
                 .isGreaterThan(LostEpochs.STRIDE);
         assertThat(move.settle().status().phase()).isEqualTo(Phase.DETACHED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aDetachedMoveWhoseOldServerRestartedTooWaitsForItsNewStoreOrTheStatement(boolean stating) {
+        MoveScenario move = MoveScenario.verified().run(MoveScenario.DETACH).settle();
+        move.leave.forEach(move::kill);
+        ModelLink link = move.links().getFirst();
+        Epoch restored = link.epoch;
+
+        restore(move.rules, move.rules.state);
+
+        assertThat(move.restart(link.old).settle().status().toString())
+                .contains("does not answer", "--old-store-lost-nothing");
+        assertThat(link.epoch).isEqualTo(restored);
+        assertThat(move.rules.refusal(MoveScenario.REMOVE)).contains("recovering");
+        if (stating) {
+            move.run(Next.detachWithStatement(MoveScenario.MOVE).command());
+        } else {
+            move.leave.forEach(move::restart);
+        }
+        assertThat(move.settle().status().phase()).isEqualTo(Phase.DETACHED);
+        assertThat(link.epoch).isGreaterThan(restored);
     }
 
     @Test

@@ -3,6 +3,7 @@ package dev.switchback.agent.move;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -20,29 +21,38 @@ final class DetachedStore {
 
     private final Supplier<Epoch> store;
     private String askedIn = "";
-    private Epoch answer = Epoch.NONE;
+    private CompletableFuture<Optional<Epoch>> answer = CompletableFuture.completedFuture(Optional.empty());
 
     DetachedStore(Supplier<Epoch> store) {
         this.store = store;
     }
 
-    /** For one caller. It is asked once for each run of the old server. {@link Epoch#NONE} if it did not answer. */
-    Epoch highestEpoch(String oldRun) {
+    /** For one caller. It waits once for each run of the old server. Empty until the store answers, which is asked on. */
+    Optional<Epoch> highestEpoch(String oldRun) {
         if (!oldRun.equals(askedIn)) {
-            CompletableFuture<Epoch> asked =
-                    new CompletableFuture<Epoch>().orTimeout(PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
-            Thread.startVirtualThread(() -> ask(asked));
-            answer = asked.exceptionally(_ -> Epoch.NONE).join();
+            answer = ask();
+            answer.join();
             askedIn = oldRun;
         }
-        return answer;
+        Optional<Epoch> known = answer.getNow(Optional.empty());
+        if (known.isEmpty() && answer.isDone() && answer.join().isEmpty()) {
+            answer = ask();
+        }
+        return known;
+    }
+
+    private CompletableFuture<Optional<Epoch>> ask() {
+        CompletableFuture<Optional<Epoch>> asked = new CompletableFuture<Optional<Epoch>>()
+                .completeOnTimeout(Optional.empty(), PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
+        Thread.startVirtualThread(() -> ask(asked));
+        return asked;
     }
 
     /** One that is only busy is asked until the time is up. */
-    private void ask(CompletableFuture<Epoch> asked) {
+    private void ask(CompletableFuture<Optional<Epoch>> asked) {
         for (int unreached = 0; unreached < UNREACHED_TRIES && !asked.isDone(); ) {
             try {
-                asked.complete(store.get());
+                asked.complete(Optional.of(store.get()));
             } catch (StoreException e) {
                 unreached += e.kind() == StoreException.Kind.UNREACHABLE ? 1 : 0;
                 try {
@@ -52,6 +62,6 @@ final class DetachedStore {
                 }
             }
         }
-        asked.complete(Epoch.NONE);
+        asked.complete(Optional.empty());
     }
 }

@@ -174,9 +174,20 @@ public final class LinkWork implements ShardOrLink {
             boolean trusted =
                     own.boot() != null && ShardFacts.oldBootOf(own.boot()).equals(old.boot());
             Optional<Look> look = Optional.ofNullable(ofOld)
-                    .map(held -> alone(old, ShardFacts.bootOfLink(old.boot(), ""), trusted && held.valid(), held, null))
-                    .map(seen -> trusted ? seen : unlessAttachedSince(seen, own, old.boot()));
-            return new Sighting(own.epoch(), look, false, old.boot(), null);
+                    .map(held ->
+                            alone(old, ShardFacts.bootOfLink(old.boot(), ""), trusted && held.valid(), held, null));
+            if (trusted || ofOld == null) {
+                return new Sighting(own.epoch(), look, false, old.boot(), null);
+            }
+            return detachedStore
+                    .highestEpoch(old.boot())
+                    .map(ofNew -> new Sighting(
+                            own.epoch(),
+                            look.map(seen -> unlessAttachedSince(seen, own, ofNew)),
+                            false,
+                            old.boot(),
+                            null))
+                    .orElseGet(() -> new Sighting(own.epoch(), look, false, old.boot(), null, ofOld.highestEpoch()));
         }
         suspended = ofOld != null && ofOld.valid() && ofOld.alone() && ofOld.suspended();
         maySweepAlone = suspended && !old.outdated();
@@ -217,9 +228,8 @@ public final class LinkWork implements ShardOrLink {
     }
 
     /** A link that is not alone, at an epoch that the controllers never gave it, halts its dataset. */
-    private Look unlessAttachedSince(Look seen, ShardOrders own, String oldRun) {
+    private Look unlessAttachedSince(Look seen, ShardOrders own, Epoch ofNew) {
         ShardFacts known = seen.facts();
-        Epoch ofNew = detachedStore.highestEpoch(oldRun);
         if (!ofNew.isAfter(own.epoch().max(known.epoch()))) {
             return seen;
         }

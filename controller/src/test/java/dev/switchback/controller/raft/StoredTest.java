@@ -83,7 +83,7 @@ class StoredTest {
                 .map(StoredTest::formatOf)
                 .containsOnly(5);
         assertThat(List.of(
-                        new Migration(null, null, null, null, new Migration.Reattach(epoch, null)),
+                        new Migration(null, null, null, null, new Migration.Reattach(epoch, null, null)),
                         new MoveOrders(null, null, false, epoch)))
                 .map(StoredTest::formatOf)
                 .containsOnly(6);

@@ -1,5 +1,6 @@
 package dev.switchback.core.gates;
 
+import dev.switchback.core.query.Next;
 import dev.switchback.core.query.Recoveries;
 import dev.switchback.core.query.ShardBlockers;
 import dev.switchback.core.state.Dataset;
@@ -58,6 +59,9 @@ public final class RecoveryGate {
                                 + (indexes.isEmpty() ? "" : ", or give an index up: switchback release --detach INDEX")
                                 + "; see docs/controller-recovery.md"));
             }
+            if (awaitsDetachedStore(dataset, shard)) {
+                return List.of(silentDetachedStore(dataset));
+            }
             boolean seen = (facts != null || (shard.released() && !dataset.moving()) || isNotYetAdopted(dataset))
                     && indexes.stream().allMatch(index -> hasSeen(index, dataset.feederOf(shard)));
             return seen
@@ -67,6 +71,23 @@ public final class RecoveryGate {
                             dataset.name() + " gets no epoch until the recovered controllers have seen this store",
                             "bring its servers and an agent up"));
         });
+    }
+
+    /** Whether a detached link's old server may have been restored with the controllers, and its new store is silent. */
+    public static boolean awaitsDetachedStore(Dataset dataset, ShardRecord link) {
+        return dataset.moving()
+                && dataset.isIn(Stage.DETACHED)
+                && link.servers().oldEpoch() != null;
+    }
+
+    public static Blocker silentDetachedStore(Dataset dataset) {
+        String store = "store " + dataset.running().plan().store();
+        return Blocker.of(
+                "recovering",
+                "the old server has restarted too, and " + store
+                        + " does not answer, which alone could tell whether it was attached again since",
+                "bring " + store + " back; or, if store " + dataset.store().name() + " lost nothing, run: "
+                        + Next.detachWithStatement(dataset.running().name()));
     }
 
     /** A shard with nothing of ours reports nothing during an adoption, and no step but the adoption can follow. */

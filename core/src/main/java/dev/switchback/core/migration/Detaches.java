@@ -101,6 +101,16 @@ public final class Detaches {
     /** {@code rollback --detach} or {@code --all}. A repeat may go further than the first did, and never less far. */
     static Outcome command(
             Draft draft, Dataset dataset, Migration flagged, Command.Rollback command, List<Integer> unreachable) {
+        if (command.oldStoreLostNothing() && Recovery.endWithoutDetachedStore(draft, dataset)) {
+            Dataset reconciled = draft.state().dataset(dataset.name());
+            Outcome outcome = command(draft, reconciled, flagged, command, unreachable);
+            return outcome instanceof Outcome.Accepted accepted
+                            && accepted.reply().changed()
+                    ? outcome
+                    : Outcome.changed(
+                            "the operator states that store " + dataset.store().name() + " lost nothing",
+                            reconciled.epoch());
+        }
         List<Blocker> doubts = gate(dataset);
         if (!command.oldStoreLostNothing()) {
             Gates.require(doubts);
@@ -168,7 +178,9 @@ public final class Detaches {
                 link -> Links.isHeld(dataset, link),
                 link -> List.of(Blocker.of(
                         "old_store_restarted",
-                        Links.hasLostDetach(dataset, link) || Links.predatesLayout(dataset, link)
+                        Links.hasLostDetach(dataset, link)
+                                        || Links.predatesLayout(dataset, link)
+                                        || Links.lacksDetachedWrites(dataset, link)
                                 ? "the old server is back on a disk from before the detach, and lacks what was written since that was saved"
                                 : "the old server has restarted since it was last compared with the new one, so its disk may be old",
                         wayPastTheGate(dataset))));
@@ -178,11 +190,13 @@ public final class Detaches {
     private static String wayPastTheGate(Dataset dataset) {
         String state = "if store " + dataset.store().name() + " lost nothing, run: "
                 + Next.detachWithStatement(dataset.running().name());
+        if (dataset.shards().stream()
+                .anyMatch(link -> Links.hasGoneBack(dataset, link) || Links.lacksDetachedWrites(dataset, link))) {
+            return "restore its latest backup from after the detach; or, to give up the writes since the detach and get the earlier ones from store "
+                    + dataset.running().plan().store() + ", run: switchback start FILE; or, " + state;
+        }
         if (dataset.running().detach() != null) {
-            return dataset.shards().stream().anyMatch(link -> Links.hasGoneBack(dataset, link))
-                    ? "restore its latest backup from after the detach; or, to give up the writes since the detach and get the earlier ones from store "
-                            + dataset.running().plan().store() + ", run: switchback start FILE; or, " + state
-                    : "upgrade the agents, and it is readmitted; or, " + state;
+            return "upgrade the agents, and it is readmitted; or, " + state;
         }
         if (dataset.shards().stream().anyMatch(dataset::lostSchema)) {
             return "restore a backup of the old server and wait for the readmit; or, " + state;

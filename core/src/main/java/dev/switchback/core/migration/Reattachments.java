@@ -17,6 +17,7 @@ import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.orders.Inspection;
 import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.protocol.orders.ShardFacts;
 import dev.switchback.protocol.orders.ShardReport;
 import dev.switchback.protocol.spec.DirectSql;
 import java.util.List;
@@ -29,11 +30,17 @@ import org.jspecify.annotations.Nullable;
  * serving while the new store catches up, and one that has restarted on an earlier disk is readmitted.
  */
 final class Reattachments {
+    private static final String FROM_BEFORE_THE_DETACH =
+            "the old server came back on a disk from before the detach; the writes since the detach had one copy,"
+                    + " and are lost unless a later disk is restored";
+
     private Reattachments() {}
 
     /** Whether {@code start} would attach this migration's store again. */
     static boolean isAwaited(Dataset dataset) {
-        return dataset.isIn(MigrationOrders.Stage.DETACHED) || dataset.running().detachAgain() != null;
+        return dataset.isIn(MigrationOrders.Stage.DETACHED)
+                || dataset.running().detachAgain() != null
+                || dataset.shards().stream().anyMatch(link -> Links.lacksDetachedWrites(dataset, link));
     }
 
     static Outcome start(
@@ -41,8 +48,9 @@ final class Reattachments {
         Migration migration = dataset.running().withPace(start.paused(), start.throttle());
         String message = "attaching store " + start.plan().store() + " again, to catch up and be verified"
                 + (start.paused() ? ", paused" : "");
-        if (migration.detachAgain() != null) {
+        if (migration.detach() == null) {
             draft.emit(new Event.MigrationSet(migration.stayingAttached()));
+            giveUpDetachedWrites(draft, draft.state().dataset(dataset.name()));
             return Outcome.changed(
                     message, draft.state().dataset(dataset.name()).epoch());
         }
@@ -63,6 +71,25 @@ final class Reattachments {
                 findings,
                 _ -> Outcome.changed(
                         message, noteEarlierDisks(draft, dataset, attach(draft, dataset, migration, null))));
+    }
+
+    private static void giveUpDetachedWrites(Draft draft, Dataset dataset) {
+        Predicate<ShardRecord> lacking = link -> Links.lacksDetachedWrites(dataset, link);
+        if (dataset.shards().stream().anyMatch(lacking)) {
+            noteLoss(draft, dataset, dataset.epoch(), lacking, FROM_BEFORE_THE_DETACH);
+            stopGuarding(draft, dataset, lacking);
+            Reports.readmit(draft, draft.state().dataset(dataset.name()));
+        }
+    }
+
+    private static void stopGuarding(Draft draft, Dataset dataset, Predicate<ShardRecord> links) {
+        List<Integer> before = dataset.running().linksWithOneCopy();
+        List<Integer> still = before.stream()
+                .filter(link -> !links.test(dataset.shards().get(link)))
+                .toList();
+        if (!still.equals(before)) {
+            draft.emit(new Event.MigrationSet(dataset.running().withLinksWithOneCopy(still)));
+        }
     }
 
     /** Lifts a detach that some old server may not apply, and makes it again once each has been given what it lacks. */
@@ -87,6 +114,8 @@ final class Reattachments {
                     migration.name(),
                     epoch,
                     "every old server has what the new store had; " + Links.oneCopy(dataset));
+        } else {
+            stopGuarding(draft, dataset, link -> link.mirrored() && !Links.isSuspended(link));
         }
     }
 
@@ -95,13 +124,20 @@ final class Reattachments {
         List<Integer> unwritten = reports.stream()
                 .filter(report -> report.lastWrittenAlone() != null
                         && !detach.epoch().isAfter(report.ordersEpoch())
-                        && detach.epoch().isAfter(report.lastWrittenAlone()))
+                        && firstLacked(detach, dataset, report).isAfter(report.lastWrittenAlone()))
                 .map(report -> dataset.slicing().link(report.shard()).from())
                 .toList();
         return dataset.shards().stream()
                 .filter(link -> Links.hasGoneBack(dataset, link))
                 .anyMatch(link -> !unwritten.contains(
                         dataset.slicing().link(link.number()).from()));
+    }
+
+    /** The new store may never have caught up from the detach before this one. */
+    private static Epoch firstLacked(Migration.Detach detach, Dataset dataset, ShardReport report) {
+        Epoch earlier = dataset.running().move().detachedAt();
+        ShardFacts facts = dataset.shards().get(report.shard()).seen().facts();
+        return earlier != null && (facts == null || earlier.isAfter(facts.epoch())) ? earlier : detach.epoch();
     }
 
     private static void lift(Draft draft, Dataset dataset, Migration.Detach detach, List<String> held) {
@@ -146,19 +182,18 @@ final class Reattachments {
                 _ -> true,
                 (ShardRecord link, Epoch next) ->
                         link.intent().suspendingSince(detachedAt, MoveSuspensions.trustedRunAlone(link), next));
-        draft.emit(new Event.MigrationSet(migration.reattached(new Migration.Reattach(epoch, detachAgain))));
+        List<Integer> withOneCopy = dataset.shards().stream()
+                .filter(link -> Links.isDetached(dataset, link) && !Links.isHeld(dataset, link))
+                .map(ShardRecord::number)
+                .toList();
+        draft.emit(
+                new Event.MigrationSet(migration.reattached(new Migration.Reattach(epoch, detachAgain, withOneCopy))));
         Detaches.forgetFacts(draft, dataset, _ -> true);
         return epoch;
     }
 
     private static Epoch noteEarlierDisks(Draft draft, Dataset dataset, Epoch epoch) {
-        noteLoss(
-                draft,
-                dataset,
-                epoch,
-                link -> Links.isDetached(dataset, link),
-                "the old server came back on a disk from before the detach; the writes since the detach had one copy,"
-                        + " and are lost unless a later disk is restored");
+        noteLoss(draft, dataset, epoch, link -> Links.isDetached(dataset, link), FROM_BEFORE_THE_DETACH);
         return epoch;
     }
 }

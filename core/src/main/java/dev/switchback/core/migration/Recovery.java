@@ -69,8 +69,11 @@ public final class Recovery {
         return draft.state();
     }
 
-    /** Keeps the highest epoch that any look has found on a link's old server. */
-    static Sighting withOldEpoch(ShardRecord link, Sighting next, ShardReport report) {
+    /** Keeps the highest epoch that any look has found on a link's old server. A detached link has one while its new store is silent. */
+    static Sighting withOldEpoch(Dataset dataset, ShardRecord link, Sighting next, ShardReport report) {
+        if (dataset.isIn(Stage.DETACHED) && report.facts() != null) {
+            return next.with(Objects.requireNonNull(next.servers()).withOldEpoch(report.oldEpoch()));
+        }
         return next.with(Objects.requireNonNull(next.servers())
                 .withOldEpoch(Stream.of(link.servers().oldEpoch(), report.oldEpoch())
                         .filter(Objects::nonNull)
@@ -106,6 +109,24 @@ public final class Recovery {
         } else if (vouched && dataset.shards().stream().allMatch(inThisMove)) {
             LostEpochs.leap(draft, dataset, "the old store goes on alone, on an operator's word");
         }
+    }
+
+    /** On an operator's word that the move was not attached again. Returns whether that has ended the wait. */
+    static boolean endWithoutDetachedStore(Draft draft, Dataset dataset) {
+        Map<Integer, Sighting> vouched = new TreeMap<>();
+        dataset.shards().stream()
+                .filter(link -> RecoveryGate.awaitsDetachedStore(dataset, link))
+                .forEach(link -> vouched.put(
+                        link.number(), link.seen().with(link.servers().withOldEpoch(null))));
+        if (vouched.isEmpty() || !Recoveries.awaits(draft.state(), dataset.name())) {
+            return false;
+        }
+        draft.emit(new Event.ShardsSeen(dataset.name(), vouched));
+        if (!reconcile(draft, dataset.name())) {
+            return false;
+        }
+        Reports.readmit(draft, draft.state().dataset(dataset.name()));
+        return true;
     }
 
     /** A release keeps only a shard's own layout, so that must be the one that serves, and the only one that takes SQL. */

@@ -72,7 +72,8 @@ public final class Reports {
                     new ShardRecord(known.number(), known.intent(), changed.getOrDefault(known.number(), known.seen()));
             Sighting next = Looks.after(dataset, shard, report);
             changed.put(
-                    shard.number(), recovering && dataset.moving() ? Recovery.withOldEpoch(shard, next, report) : next);
+                    shard.number(),
+                    recovering && dataset.moving() ? Recovery.withOldEpoch(dataset, shard, next, report) : next);
         }
         changed.entrySet()
                 .removeIf(entry -> entry.getValue()
@@ -126,7 +127,7 @@ public final class Reports {
         }
     }
 
-    private static void readmit(Draft draft, Dataset dataset) {
+    static void readmit(Draft draft, Dataset dataset) {
         Predicate<ShardRecord> needy =
                 shard -> needsReadmit(shard) && (!dataset.moving() || mayBeReadmitted(dataset, shard));
         List<String> names = dataset.namesOf(needy);

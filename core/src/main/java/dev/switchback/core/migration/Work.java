@@ -1,6 +1,7 @@
 package dev.switchback.core.migration;
 
 import dev.switchback.core.gates.Gates;
+import dev.switchback.core.gates.RecoveryGate;
 import dev.switchback.core.gates.Subject;
 import dev.switchback.core.query.Links;
 import dev.switchback.core.query.Next;
@@ -108,6 +109,9 @@ public final class Work {
 
     /** A committed detach that some old server will not apply, or a readmit that is withheld, because it has restarted. */
     public Optional<Stall> heldForAStatement() {
+        if (dataset.shards().stream().anyMatch(link -> RecoveryGate.awaitsDetachedStore(dataset, link))) {
+            return Optional.of(new Stall(List.of(RecoveryGate.silentDetachedStore(dataset)), null));
+        }
         if (dataset.moving() && dataset.shards().stream().anyMatch(link -> Links.isUnvouched(dataset, link))) {
             return Optional.of(new Stall(Detaches.gate(dataset), null));
         }

@@ -20,10 +20,21 @@ public final class Links {
 
     /**
      * Whether the link's old server has restarted, and its new store has lost what could show whether that disk is old, or
-     * bring it up to date. A readmit would take the disk as it is.
+     * bring it up to date, or has yet to get it. A readmit would take the disk as it is.
      */
     public static boolean isUnvouched(Dataset dataset, ShardRecord link) {
-        return hasBlankNewStore(dataset, link) || predatesLayout(dataset, link);
+        return hasBlankNewStore(dataset, link) || predatesLayout(dataset, link) || lacksDetachedWrites(dataset, link);
+    }
+
+    /** Whether the old server is back on a disk from before the last detach, and the new store has not caught up since. */
+    public static boolean lacksDetachedWrites(Dataset dataset, ShardRecord link) {
+        ShardFacts facts = link.seen().facts();
+        Epoch onDisk =
+                facts == null || facts.move() == null ? null : facts.move().oldDiskAt();
+        return onDisk != null
+                && dataset.running().linksWithOneCopy().contains(link.number())
+                && Objects.requireNonNull(dataset.running().move().detachedAt()).isAfter(onDisk)
+                && isHeld(dataset, link);
     }
 
     /**

@@ -89,8 +89,12 @@ public record Migration(
      * The end of a detach.
      *
      * @param detachAgain present if nobody asked for it, and it lasts only until every old server has been given what it lacks
+     * @param withOneCopy the links whose writes since the detach the new store has yet to get, and nobody has given up
      */
-    public record Reattach(Epoch epoch, Detach.@Nullable Then detachAgain) {}
+    public record Reattach(
+            Epoch epoch,
+            Detach.@Nullable Then detachAgain,
+            @Nullable List<Integer> withOneCopy) {}
 
     @Override
     public String name() {
@@ -180,7 +184,21 @@ public record Migration(
                 handoff,
                 approval,
                 null,
-                new Reattach(Objects.requireNonNull(reattach).epoch(), null));
+                new Reattach(Objects.requireNonNull(reattach).epoch(), null, reattach.withOneCopy()));
+    }
+
+    /** See {@link Reattach}. */
+    public List<Integer> linksWithOneCopy() {
+        return reattach == null || reattach.withOneCopy() == null ? List.of() : reattach.withOneCopy();
+    }
+
+    public Migration withLinksWithOneCopy(List<Integer> links) {
+        return new Migration(
+                orders,
+                handoff,
+                approval,
+                null,
+                new Reattach(Objects.requireNonNull(reattach).epoch(), reattach.detachAgain(), links));
     }
 
     public Migration withPace(boolean paused, Throttle throttle) {
