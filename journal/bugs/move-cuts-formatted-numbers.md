@@ -58,3 +58,10 @@ Five cases of `MovedBehaviourTest.aFixedWidthIsAskedAboutHoweverTheNumberGetsThe
 
 Off the followed ways these are still missed: a width under 4 or one that is computed, other cuts of text such as `left`, and code that cuts two sequences' values of which only one can be followed. So is all that the application formats itself.
 For a whole database the cause is gone unless a store fails, since [its ids go on](../sequences-across-stores.md#a-whole-database-lends-its-next-values).
+
+## In views and functions that read the column
+`left(id::text, 6)`, `id & 1048575` and a computed width passed in a view, since the value was followed only into triggers and generated columns. It is now followed into each view that depends on such a column,
+on through views that keep the column's name, and into each function that names the table. These count also if they stay behind, since they read the new store's values. A remainder or a mask may come after arithmetic.
+
+All six cases of `MovedBehaviourTest.anyCutInCodeThatReadsTheColumnIsRefused` failed before, and `butNotACutOfSomethingElse` guards the other side. The cost is a question about a harmless `id % 2`.
+A function's argument cannot be followed, since the application may pass anything. Asking about every `left` or `%` in the database would refuse most schemas, so that stays open (`aCutOfAFunctionsArgumentIsRefused`).

@@ -309,6 +309,8 @@ remarks:
       CREATE FUNCTION one() RETURNS integer LANGUAGE sql RETURN 1;
       ALTER TABLE parts ADD extra json NOT NULL DEFAULT '{}', ALTER n SET DEFAULT one();
     as_superuser: ALTER FUNCTION one OWNER TO postgres;
+    in_new: >-
+      DO $$ BEGIN EXECUTE format('COMMENT ON DATABASE %I IS %L', current_database(), 'switchback: any order will do'); END $$;
     new_options: TEMPLATE template0 LOCALE_PROVIDER icu ICU_LOCALE 'sv'
     warns:
       - also feeds public.stays.id

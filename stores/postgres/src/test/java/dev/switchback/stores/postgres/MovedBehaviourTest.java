@@ -269,27 +269,36 @@ class MovedBehaviourTest {
                 .put("setup", setup + ";");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE VIEW labels AS SELECT left(id::text, 6) FROM things",
+                "CREATE VIEW labels AS SELECT lpad(id::text, length('000000'), '0') FROM things",
+                "CREATE VIEW labels AS SELECT id & 1048575 FROM things",
+                "CREATE VIEW open AS TABLE things; CREATE MATERIALIZED VIEW labels AS SELECT (id * 31 + 7) % 997 FROM open",
+                "CREATE FUNCTION labels() RETURNS SETOF text LANGUAGE sql AS 'SELECT substr(id::text, 1, 3) FROM things'",
+                "CREATE FUNCTION labels() RETURNS text RETURN (SELECT right(max(id)::text, 2) FROM things)"
+            })
+    void anyCutInCodeThatReadsTheColumnIsRefused(String code) throws SQLException {
+        try (PlanningRig rig = rig(NUMBERED + code)) {
+            assertThatThrownBy(rig::plan).hasMessageContainingAll("public.labels", "public.counter MAXVALUE");
+        }
+    }
+
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void aCutByLeftIsRefused() throws SQLException {
-        assertCutIsRefused("left(id::text, 6)");
+    void butNotACutOfSomethingElse() throws SQLException {
+        try (PlanningRig rig = rig(NUMBERED + """
+                CREATE VIEW labels AS SELECT id, left(code, 6), to_char(now(), 'YYYY') FROM things WHERE code LIKE 'id %';
+                CREATE TABLE others (id integer); CREATE VIEW odd AS SELECT id % 2 FROM others;
+                CREATE FUNCTION label(n things.id%TYPE) RETURNS text LANGUAGE sql AS 'SELECT left(code, 3) FROM things WHERE id = n'""")) {
+            assertThatCode(rig::plan).doesNotThrowAnyException();
+        }
     }
 
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
-    void soIsAComputedWidth() throws SQLException {
-        assertCutIsRefused("lpad(id::text, length('000000'), '0')");
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void soIsACutByArithmetic() throws SQLException {
-        assertCutIsRefused("id & 1048575");
-    }
-
-    private static void assertCutIsRefused(String number) throws SQLException {
-        try (PlanningRig rig =
-                rig(NUMBERED + "CREATE VIEW labels AS SELECT %s AS label FROM things".formatted(number))) {
+    void aCutOfAFunctionsArgumentIsRefused() throws SQLException {
+        try (PlanningRig rig = rig(NUMBERED + "CREATE FUNCTION label(n bigint) RETURNS text RETURN left(n::text, 6)")) {
             assertThatThrownBy(rig::plan).hasMessageContaining("public.counter MAXVALUE");
         }
     }

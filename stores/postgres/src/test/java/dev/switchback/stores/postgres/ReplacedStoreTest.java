@@ -36,6 +36,25 @@ class ReplacedStoreTest {
     }
 
     @Test
+    void anotherOrderMustBeDeclaredAlsoIfNoKeyIsText() throws SQLException {
+        try (MoveRig rig = new MoveRig(
+                "CREATE TABLE words (id int PRIMARY KEY, word text)", Json.MAPPER.readTree("{\"words\": [\"id\"]}"))) {
+            Database next = Database.newStore();
+            rig.next.add(next);
+            next.replace(OTHER_COLLATION);
+            assertThatThrownBy(rig::start).hasMessageContainingAll("sorts text by ICU sv", "any order will do");
+
+            next.alterAsSuperuser("COMMENT ON DATABASE %s IS 'switchback: any order will do'"
+                    .formatted(next.texts("SELECT current_database()").getFirst()));
+            assertThat(rig.start().fill().faults()).isEmpty();
+
+            rig.detach();
+            next.replace(OTHER_COLLATION);
+            assertThatThrownBy(rig::inspectReattach).hasMessageContaining("any order will do");
+        }
+    }
+
+    @Test
     void aDumpInADatabaseThatSortsOtherwiseServesAndIsNotVerified() throws Exception {
         try (MoveRig rig = moving()) {
             rig.restore(rig.next.getFirst().dumpFor(OTHER_COLLATION));

@@ -9,10 +9,22 @@ import dev.switchback.stores.postgres.sql.SqlTemplate;
  * @param collation the default one
  * @param ordering differs if that collation sorts ordinary text in another way, whatever its name and version
  * @param release the server's major version
+ * @param name quoted
  */
-public record DatabaseTraits(String encoding, String collation, String collationVersion, String ordering, int release) {
+public record DatabaseTraits(
+        String encoding,
+        String collation,
+        String collationVersion,
+        String ordering,
+        int release,
+        String name,
+        String comment) {
     public static DatabaseTraits read(Session session) {
         return session.records(new SqlTemplate().render("plan/survey#database"), DatabaseTraits.class)
                 .getFirst();
+    }
+
+    public String collationAndVersion() {
+        return collationVersion.isEmpty() ? collation : collation + " (version " + collationVersion + ")";
     }
 }

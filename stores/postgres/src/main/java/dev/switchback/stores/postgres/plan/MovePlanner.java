@@ -105,6 +105,7 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
         List<Surroundings> inOld = reader.ofEveryShard(store, true);
         List<Surroundings> inNew = reader.ofEveryShard(target, false);
         Surroundings.compareDatabases(inOld, inNew, origin.sortedKeys(), refusals, remarks);
+        Surroundings.requireOrderOrDeclaration(inOld, inNew, origin.sortedKeys(), refusals);
         Surroundings.compareEnvironments(inOld, inNew, refusals);
         requireHistories(origin, refusals);
         warnOfComputedNames(origin, remarks);

@@ -57,6 +57,7 @@ public final class NewStoreCheck {
             List<Surroundings> next = reader.ofEveryShard(request.move().store(), false);
             Refusals refusals = new Refusals();
             Surroundings.compareDatabases(old, next, sortedKeys(), refusals, new Remarks());
+            Surroundings.requireOrderOrDeclaration(old, next, sortedKeys(), refusals);
             Surroundings.compareEnvironments(old, next, refusals);
             refusals.throwIfAny();
             SameDatabase.refuse(inspector, request.store(), request.move().store());

@@ -18,15 +18,19 @@ import java.util.stream.Stream;
 record SequenceUses(Session session, Refusals refusals) {
     private static final Set<Long> NO_LIMIT = Set.of((long) Short.MAX_VALUE, (long) Integer.MAX_VALUE, Long.MAX_VALUE);
 
-    /** Something that does more with a sequence's values than store them. The {@code holder} is its table, or itself. */
-    private record Use(String holder, String label) {}
+    /**
+     * Something that does more with a sequence's values than store them. The {@code holder} is its table, or itself.
+     *
+     * @param isReader it reads them from a column, and so meets the new store's values also if it stays
+     */
+    private record Use(String holder, String label, boolean isReader) {}
 
     /** Code that has no room for numbers from {@code tooWide} up. */
     private record Width(String label, long tooWide) {}
 
     /** Before the block is chosen, so a limit of the sequence's own will do too. */
     void requireRoom(String sequence, long max, Predicate<String> moves) {
-        require(sequence, max, () -> computed(sequence, moves), limiting(sequence));
+        require(sequence, max, () -> computed(sequence, use -> moves.test(use.holder())), limiting(sequence));
     }
 
     /** In the old store, where the values also reach what stays. */
@@ -37,12 +41,18 @@ record SequenceUses(Session session, Refusals refusals) {
         states.forEach(state -> require(
                 state.name(),
                 state.options().max(),
-                () -> Stream.concat(computed(state.name(), moves), outgrownByTheBlock(state, widths)),
+                () -> Stream.concat(
+                        computed(state.name(), use -> use.isReader() || moves.test(use.holder())),
+                        outgrownByTheBlock(state, widths)),
                 limiting(state.name())));
     }
 
     void requireRoomInBlock(String sequence, long max, Predicate<String> hasChanged) {
-        require(sequence, max, () -> computed(sequence, hasChanged), "undo that until contract");
+        require(
+                sequence,
+                max,
+                () -> computed(sequence, use -> hasChanged.test(use.holder())),
+                "undo that until contract");
     }
 
     private static String limiting(String sequence) {
@@ -68,9 +78,9 @@ record SequenceUses(Session session, Refusals refusals) {
         return cuts.stream();
     }
 
-    private Stream<String> computed(String sequence, Predicate<String> counts) {
+    private Stream<String> computed(String sequence, Predicate<Use> counts) {
         return session.records(SequenceState.template().render("plan/sequences#computed"), Use.class, sequence).stream()
-                .filter(use -> counts.test(use.holder()))
+                .filter(counts)
                 .map(Use::label);
     }
 

@@ -3,6 +3,7 @@ package dev.switchback.stores.postgres.plan;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.stores.api.Environment;
 import dev.switchback.stores.postgres.catalog.DatabaseTraits;
+import dev.switchback.stores.postgres.catalog.Declaration;
 import dev.switchback.stores.postgres.catalog.Environments;
 import dev.switchback.stores.postgres.catalog.Inspector;
 import dev.switchback.stores.postgres.codegen.blueprint.OwnZone;
@@ -62,6 +63,28 @@ record Surroundings(String shard, DatabaseTraits database, Environment environme
                             || !old.ordering().equals(next.ordering()))
                     .findFirst()
                     .ifPresent(old -> explainDifference(name, old, next, keys, refusals, remarks));
+        }
+    }
+
+    /** Another order changes what queries return, which may be the move's purpose. With such {@code keys} it is refused anyway. */
+    static void requireOrderOrDeclaration(
+            List<Surroundings> inOld, List<Surroundings> inNew, List<String> keys, Refusals refusals) {
+        for (Surroundings shard : keys.isEmpty() ? inNew : List.<Surroundings>of()) {
+            DatabaseTraits next = shard.database();
+            Declaration declaration = new Declaration("DATABASE " + next.name(), "any order will do");
+            inOld.stream()
+                    .map(Surroundings::database)
+                    .filter(old -> old.encoding().equals(next.encoding())
+                            && !old.ordering().equals(next.ordering())
+                            && !declaration.isIn(next.comment()))
+                    .findFirst()
+                    .ifPresent(old -> refusals.add(
+                            Declaration.CODE,
+                            shard.shard() + " sorts text by " + next.collationAndVersion() + ", and the old store by "
+                                    + old.collationAndVersion()
+                                    + ", so queries would order and compare text differently after cutover",
+                            "create its database with the same locale and library or, if that is meant, declare so there: "
+                                    + declaration.statement()));
         }
     }
 

@@ -40,7 +40,7 @@ FROM (${drawn}) drawn ORDER BY 1, 2, 3, 4
 -- name: computed
 WITH RECURSIVE s AS (SELECT oid, relname FROM pg_class WHERE oid = to_regclass(?)),
 drawn AS (SELECT * FROM (${drawn}) drawn WHERE sequence = (SELECT oid FROM s)),
--- The columns that get the values, also by a foreign key or as a partition's or an heir's.
+-- The columns that get the values, also by a foreign key, as a partition's or an heir's, or under the same name in a view.
 carriers(relation, name) AS (
   SELECT attrelid, attname FROM drawn
   UNION
@@ -49,9 +49,30 @@ carriers(relation, name) AS (
     UNION ALL
     SELECT conrelid, c.attname FROM pg_constraint
     JOIN pg_attribute c ON (c.attrelid, c.attnum) = (conrelid, conkey[array_position(confkey, a.attnum)])
-    WHERE confrelid = relation) child),
--- The triggers and generated columns of those tables, each with every word that stands for the value in it.
+    WHERE confrelid = relation
+    UNION ALL
+    SELECT ev_class, name FROM pg_depend JOIN pg_rewrite w ON (w.tableoid, w.oid) = (classid, objid) AND ev_type = '1'
+    JOIN pg_class v ON v.oid = ev_class AND v.relnamespace::regnamespace::text !~ '^"?switchback'
+    WHERE (refclassid, refobjid, refobjsubid) = ('pg_class'::regclass, relation, a.attnum)) child),
+functions AS MATERIALIZED (
+  SELECT tableoid AS class, oid, lower(prosrc) AS source FROM pg_proc p
+  WHERE oid >= 16384 AND pronamespace::regnamespace::text !~ '^"?switchback' AND prorettype <> 'trigger'::regtype
+    AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (p.tableoid, p.oid, 'e'))),
+-- The views and functions that read such a column.
+readers(class, id, code, word) AS (
+  SELECT code.*, name::text FROM carriers JOIN pg_class r ON r.oid = relation AND NOT r.relispartition, LATERAL (
+    SELECT r.tableoid, r.oid, pg_get_viewdef(r.oid) WHERE r.relkind IN ('v', 'm')
+    UNION ALL
+    SELECT class, oid, source FROM functions
+    WHERE CASE WHEN strpos(source, lower(r.relname)) > 0 THEN source ~* ('\m' || regexp_replace(r.relname, '(\W)', '\\\1', 'g') || '\M') END
+    UNION ALL
+    SELECT classid, objid, pg_get_function_sqlbody(objid)
+    FROM pg_attribute a JOIN pg_depend ON (refclassid, refobjid, refobjsubid) = (r.tableoid, a.attrelid, a.attnum)
+    WHERE (a.attrelid, a.attname) = (relation, name) AND (classid, objid) IN (SELECT class, oid FROM functions)) code),
+-- Those, and the triggers and generated columns of those tables, each with every word that stands for the value in it.
 words(class, id, part, code, word) AS (
+  SELECT class, id, 0, code, word FROM readers
+  UNION
   SELECT code.*, name::text FROM carriers JOIN pg_class r ON r.oid = relation, LATERAL (
     SELECT p.tableoid, p.oid, 0, p.prosrc FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid AND NOT tgisinternal
     WHERE tgrelid = relation OR (tgrelid IN (SELECT relation FROM carriers) AND strpos(p.prosrc, r.relname) > 0)
@@ -90,7 +111,8 @@ found(class, id, part) AS (
   SELECT class, id, part FROM words, concat('"?\m', regexp_replace(word, '(\W)', '\\\1', 'g'), '\M"?') pattern
   WHERE code ~* ('\m([lr]pad|left|right|substr|substring|to_char|mod)"?\s*\(([^;)]|\([^;()]*\))*' || pattern)
      OR regexp_replace(code, '''[^''\n]*''', '', 'g')
-        ~* (pattern || '\s*(%(?!(row)?type\M)|&|::\s*(smallint|int2|(var)?char(acter)?( varying)?\s*\())')
+        ~* (pattern || '((\s*([-+*/#]\s*\w+|\)|::\w+))*\s*(%(?!(row)?type\M)|&)'
+                    || '|\s*::\s*(smallint|int2|(var)?char(acter)?( varying)?\s*\())')
   UNION
   SELECT p.tableoid, p.oid, 0 FROM s, pg_proc p
   WHERE p.oid >= 16384 AND strpos(lower(p.prosrc), lower(s.relname)) > 0
@@ -99,7 +121,8 @@ found(class, id, part) AS (
   UNION
   SELECT classid, objid, 0 FROM s JOIN pg_depend ON (refclassid, refobjid) = ('pg_class'::regclass, s.oid)
   WHERE classid IN ('pg_proc'::regclass, 'pg_type'::regclass) AND deptype = 'n')
-SELECT DISTINCT holder.identity AS holder, named.identity AS label
+SELECT DISTINCT holder.identity AS holder, named.identity AS label,
+       (class, id) IN (SELECT class, id FROM readers) AS is_reader
 FROM found, pg_identify_object(class, id, part) named,
      pg_identify_object(class, CASE WHEN part > 0 THEN coalesce(pg_partition_root(id), id) ELSE id END, 0) holder
 ORDER BY 1, 2

@@ -14,7 +14,8 @@ SELECT pg_encoding_to_char(d.encoding) AS encoding,
               UNION ALL
               SELECT chr(c) FROM unnest('{160,913,945,1024}'::integer[], '{383,929,969,1119}'::integer[]) letters(first, last), generate_series(first, last) c
               WHERE getdatabaseencoding() = 'UTF8') sample(word)) AS ordering,
-       current_setting('server_version_num')::integer / 10000 AS release
+       current_setting('server_version_num')::integer / 10000 AS release,
+       quote_ident(d.datname) AS name, coalesce(shobj_description(d.oid, 'pg_database'), '') AS comment
 FROM pg_database d, to_jsonb(d) j WHERE d.datname = current_database()
 
 -- name: sorted_by_default
