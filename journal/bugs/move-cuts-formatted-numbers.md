@@ -65,3 +65,5 @@ on through views that keep the column's name, and into each function that names 
 
 All six cases of `MovedBehaviourTest.anyCutInCodeThatReadsTheColumnIsRefused` failed before, and `butNotACutOfSomethingElse` guards the other side. The cost is a question about a harmless `id % 2`.
 A function's argument cannot be followed, since the application may pass anything. Asking about every `left` or `%` in the database would refuse most schemas, so that stays open (`aCutOfAFunctionsArgumentIsRefused`).
+
+The longer query was at first compiled, for its estimated cost: 225 ms for each sequence beside 500 tables, views and functions, where it had taken 12. With `jit` off it takes 13 ms.

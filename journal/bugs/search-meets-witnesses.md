@@ -15,14 +15,20 @@ OpenSearch's "Missing value for field" came with 500, and was taken for an outag
 ## Fix
 `field_value_factor` is guarded as a script is. If a record really lacks the field, the client gets OpenSearch's error with 400.
 
-**The two aggregations are open, so the check still fails.** No filter reaches the pass that fills empty buckets. Dropping the `missing` bucket from the reply would be wrong where a record
-that the query does not match lacks the field, and a script cannot be guarded without rewriting it. A cure must keep tombstones and witnesses out of the index. That was not tried.
+No filter reaches the pass that fills empty buckets, so `EmptyBuckets` rewrites such a `terms` aggregation:
+
+- An inline Painless script first returns null for a tombstone. For that our field has `fielddata`; an earlier layout's boolean has doc values.
+- `missing` is left out if every record has a number in the field, both before and after the search. Dropping the bucket from the reply would not do, since it can push another out of `size`.
+
+Still open: `multi_terms`, a stored script, another language, a script with `missing`, and one that declares a function, before which Painless takes no statement. A full cure must keep tombstones out of the index.
+A record that lacks the field, and both comes and goes during one search, is left out of the buckets.
 
 ## Test
-One more case each in `LiveOnlyTest` and `SearchBodyTest.soAreTheMistakesThatOpenSearchAnswersWith500`. Both failed without the fix.
+One more case each in `LiveOnlyTest` and `SearchBodyTest.soAreTheMistakesThatOpenSearchAnswersWith500`. Both failed without the fix. So did three cases of `LiveOnlyTest.andWithEmptyBuckets`.
+`aScriptWithAFunctionMeetsNoTombstoneEither` is an expected failure.
 
 ## Cost
-A body with `field_value_factor` is read once more. Not measured.
+A body with `field_value_factor` is read once more. A `terms` with `missing` and `min_doc_count: 0` takes one or two more searches. Neither was measured.
 
 ## What failed on the way
-Nothing that was built.
+`missing` was at first left out for keywords too. The test's plain index showed that those always have that bucket, even if no document lacks the field.

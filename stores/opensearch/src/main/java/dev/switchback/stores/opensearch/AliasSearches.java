@@ -69,13 +69,34 @@ final class AliasSearches {
             return refuse(forbidden.get(), REFUSED_IN_BODY);
         }
         String sent = body.isBlank() ? "" : LiveOnly.search(body);
+        return EmptyBuckets.search(
+                sent,
+                field -> isNumberOfEveryRecord(primaries, field, parameters),
+                text -> primaries.read((node, alias) -> {
+                    Call call = Call.of("POST", Call.path(alias, rest.toString()), text);
+                    try (SearchRoom room = new SearchRoom()) {
+                        Reply reply =
+                                node.send(call.within(SearchRequest.STORE_LIMIT).readBy(room));
+                        room.requireReplyWasKept();
+                        return resultOf(reply, layout);
+                    }
+                }));
+    }
+
+    /** By an aggregation, which reads a field as the client's does. False for a keyword, whose {@code missing} has a bucket in any index. */
+    private static boolean isNumberOfEveryRecord(Primaries primaries, String field, Map<String, String> parameters) {
+        ObjectNode body = Reply.JSON.createObjectNode();
+        ObjectNode aggregations = body.putObject("aggs");
+        aggregations.putObject("lacking").putObject("missing").put("field", field);
+        aggregations.putObject("only_for_numbers").putObject("min").put("field", field);
+        String rest = "/_search?size=0&" + PARTIAL + "=false" + AS_STORED
+                + (parameters.containsKey(PREFERENCE)
+                        ? "&" + PREFERENCE + "=" + Call.text(parameters.get(PREFERENCE))
+                        : "");
         return primaries.read((node, alias) -> {
-            Call call = Call.of("POST", Call.path(alias, rest.toString()), sent);
-            try (SearchRoom room = new SearchRoom()) {
-                Reply reply = node.send(call.within(SearchRequest.STORE_LIMIT).readBy(room));
-                room.requireReplyWasKept();
-                return resultOf(reply, layout);
-            }
+            Reply reply = node.send(Call.post(Call.path(alias, rest), body).within(SearchRequest.STORE_LIMIT));
+            return reply.isOk()
+                    && reply.json().at("/aggregations/lacking/doc_count").asLong(1) == 0;
         });
     }
 

@@ -30,7 +30,9 @@ final class TombstoneDocuments {
                 .putObject(FIELD)
                 .put("type", "text")
                 .put("analyzer", "keyword")
-                .put("norms", false);
+                .put("norms", false)
+                // For the scripts that EmptyBuckets guards.
+                .put("fielddata", true);
         return mappings;
     }
 

@@ -8,11 +8,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.stores.api.SearchStore;
 import dev.switchback.stores.api.WriteAliases;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** A search gets the answer of a plain index that has the same documents and no tombstones. */
@@ -68,6 +71,46 @@ class LiveOnlyTest extends OnAServer {
                 "'script_fields':{'query':{'script':{'source':'1'}}},'aggs':{'filter':{'filter':" + SCRIPT + "}}"
             })
     void withScriptsAndBackgroundsToo(String parts) {
+        assertAnsweredAsByAPlainIndex(parts);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'script':'doc.team.value'",
+                "'script':{'lang':'painless','source':'if (doc.team.empty) { params.none } else if (doc.age.value > 0) { doc.team.value }','params':{'none':'-'}}",
+                "'script':'doc.age.value % 3','value_type':'long'",
+                "'script':'long of(long n) { n % 2 } of(1)'",
+                "'field':'team','script':'_value + 1'",
+                "'field':'team','missing':'none','order':{'_key':'asc'},'size':2",
+                "'field':'age','missing':-1,'order':{'_key':'asc'}",
+                "'field':'unmapped','missing':'none'"
+            })
+    void andWithEmptyBuckets(String terms) {
+        assertAnsweredAsByAPlainIndex(withEmptyBuckets(terms));
+    }
+
+    @Test
+    void aRecordThatLacksTheFieldKeepsItsEmptyBucket() {
+        store.write(LAYOUT, WriteAliases.FIRST, List.of(document("lacking", 1, "{'team':'t2'}")));
+        store.refresh(LAYOUT);
+        behind.call("PUT", "/no_graves/_doc/lacking?refresh=true", "{'team':'t2'}");
+
+        assertAnsweredAsByAPlainIndex(withEmptyBuckets("'field':'age','missing':-1,'order':{'_key':'asc'}"));
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aScriptWithAFunctionMeetsNoTombstoneEither() {
+        assertAnsweredAsByAPlainIndex(withEmptyBuckets("'script':'String of(def d) { d.team.value } of(doc)'"));
+    }
+
+    private static String withEmptyBuckets(String terms) {
+        return "'query':%s,'aggs':{'all':{'filter':%1$s,'aggs':{'terms':{'terms':{%s,'min_doc_count':0}}}}}"
+                .formatted(TERM, terms);
+    }
+
+    private void assertAnsweredAsByAPlainIndex(String parts) {
         String body = "{'size':0,'track_total_hits':true," + parts + "}";
         JsonNode plain = behind.call("POST", "/no_graves/_search", body);
 

@@ -79,6 +79,8 @@ record SequenceUses(Session session, Refusals refusals) {
     }
 
     private Stream<String> computed(String sequence, Predicate<Use> counts) {
+        // Compiling the query would take twenty times as long as running it.
+        session.execute("SET LOCAL jit = off");
         return session.records(SequenceState.template().render("plan/sequences#computed"), Use.class, sequence).stream()
                 .filter(counts)
                 .map(Use::label);
