@@ -189,8 +189,36 @@ class NameSwapTest {
 
     @Test
     void anIdentityThatHasPassedTheOldTypesEndDoesNotStopTheWayBack() throws SQLException {
-        rig.migrate(rig.draft(WIDEN)).database.alter("SELECT setval('orders_id_seq', 3000000000)");
+        rig.migrate(rig.draft(WIDEN))
+                .database
+                .alter("ALTER TABLE orders ALTER id SET NO MAXVALUE; SELECT setval('orders_id_seq', 3000000000)");
         assertThat(keyType(rig.rollBack())).isEqualTo("integer");
+
+        assertThat(rig.cutOver().database.texts("SELECT nextval('orders_id_seq')"))
+                .containsExactly("3000000001");
+    }
+
+    @Test
+    void norDoesALimitThatOnlyTheNewTypeCanHold() throws Exception {
+        rig.migrate(rig.draft(WIDEN))
+                .database
+                .alter(
+                        "ALTER TABLE orders ALTER id SET MAXVALUE 9007199254740991 SET MINVALUE -3000000000 SET START 3000000000");
+        assertThat(keyType(rig.rollBack())).isEqualTo("integer");
+
+        rig.database.dumpFor("").restore();
+    }
+
+    @Test
+    void anIdentityEndsWhereTheOldColumnDoesUntilContract() throws SQLException {
+        String draw = "SELECT nextval('orders_id_seq')";
+        rig.migrate(rig.draft(WIDEN)).database.alter("SELECT setval('orders_id_seq', 2147483647)");
+        assertThatThrownBy(() -> rig.database.texts(draw)).hasMessageContaining("reached maximum value");
+
+        assertThat(rig.rollBack().cutOver().verify().contract().database.texts(draw))
+                .containsExactly("2147483648");
+        assertThat(rig.database.texts("SELECT seqmax FROM pg_sequence WHERE seqrelid = 'orders_id_seq'::regclass"))
+                .containsExactly("" + Long.MAX_VALUE);
     }
 
     @ParameterizedTest

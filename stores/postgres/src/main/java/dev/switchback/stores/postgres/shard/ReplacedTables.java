@@ -32,13 +32,17 @@ record ReplacedTables(List<String> sequences, String drop) {
             Refusals.throwIfAny(dependents(session, names, expansion).stream().toList());
         }
         List<Narrow> narrow = replacements.stream()
-                .flatMap(each -> session
-                        .records(
-                                Replacement.SCOPE.render("shard/swap#narrow_sequences"),
-                                Narrow.class,
-                                each.table(),
-                                expansion.swapped() ? each.table() : each.staged())
-                        .stream())
+                .flatMap(each -> Stream.concat(
+                        session
+                                .records(
+                                        Replacement.SCOPE.render("shard/swap#narrow_sequences"),
+                                        Narrow.class,
+                                        each.table(),
+                                        expansion.swapped() ? each.table() : each.staged())
+                                .stream(),
+                        SwappedIdentity.of(session, each)
+                                .filter(identity -> identity.isWidened(expansion.swapped()))
+                                .map(identity -> new Narrow(identity.sequence(), identity.widen()))))
                 .toList();
         Staging staging = new Staging(session, Sql.identifier(names.staging()), replacements);
         return new ReplacedTables(

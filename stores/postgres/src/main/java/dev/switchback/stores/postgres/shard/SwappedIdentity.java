@@ -12,6 +12,7 @@ import java.util.stream.Stream;
  * An identity column of a table that gives up its name. Fills in swap_identity.sql.
  *
  * @param type of the column that takes it, whose largest value is {@code most}
+ * @param presentMost the largest value of the column that has it
  */
 record SwappedIdentity(
         long id,
@@ -23,20 +24,35 @@ record SwappedIdentity(
         String column,
         String generated,
         String type,
-        long most) {
+        long most,
+        long presentMost) {
 
-    static Stream<TableSwap.Sequence> of(Session session, Names names, Replacement pair) {
+    static Stream<SwappedIdentity> of(Session session, Replacement pair) {
         return session
                 .records(
                         Replacement.SCOPE.render("shard/swap_identity#identities"),
                         SwappedIdentity.class,
                         pair.table(),
                         pair.staged())
-                .stream()
-                .map(each -> each.swapping(names, pair));
+                .stream();
     }
 
-    private TableSwap.Sequence swapping(Names names, Replacement pair) {
+    /** Whether contract leaves it with the wider of the two columns. */
+    boolean isWidened(boolean swapped) {
+        return swapped ? presentMost > most : most > presentMost;
+    }
+
+    /** The statement for when the new table has the name for good. */
+    String widen() {
+        return "DO "
+                + Sql.literal(new SqlTemplate()
+                        .with("sequenceName", Sql.literal(sequence))
+                        .with("most", Math.min(most, presentMost))
+                        .render("shard/swap_identity#widen"))
+                + ";";
+    }
+
+    TableSwap.Sequence swapping(Names names, Replacement pair, boolean back) {
         String holder = "switchback_" + id;
         String spare = holder + "_spare";
         SqlTemplate template = names.template()
@@ -53,7 +69,9 @@ record SwappedIdentity(
                 .with("column", column)
                 .with("generated", generated)
                 .with("type", type)
+                .with("keepsLimits", !back)
                 .with("most", most);
+        template = template.with("retype", Sql.literal(template.render("shard/swap_identity#retype")));
         return new TableSwap.Sequence(
                 sequence,
                 exchanging(template, 1, holder, table).render("shard/swap_identity#release"),

@@ -85,7 +85,8 @@ record TableSwap(
                                                 each.table(),
                                                 each.staged())
                                         .stream(),
-                                SwappedIdentity.of(session, names, each)))
+                                SwappedIdentity.of(session, each)
+                                        .map(identity -> identity.swapping(names, each, expansion.swapped()))))
                         .toList());
         qualifying.restoreSearchPath();
         return tableSwap;
