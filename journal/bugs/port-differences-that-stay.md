@@ -2,16 +2,15 @@
 Status: open
 
 ## Who found them
-The project's own documents, and for the table's name an independent tester (a model).
+The project's own documents.
 
 ## Why each stays
 These were weighed against the code, and nothing was built.
 
 | Difference | Why | Test, expected to fail |
 |---|---|---|
-| A `CALL` that commits runs twice up to that commit | Only its error in a block tells that it commits. Run outside a block at once, every `CALL` would pass the gate by, and after cutover could not be sealed. | `LikeAServerTest.aProcedureThatCommitsDrawsOnce` |
+| A `CALL` that commits runs twice up to that commit | Only its error in a block tells that it commits. Run outside a block at once, every `CALL` would pass the gate by, and after cutover could not be sealed. To do that only where its text has a `COMMIT` would take the checks at a commit from one that does not reach it. | `LikeAServerTest.aProcedureThatCommitsDrawsOnce` |
 | Behind another statement of a pipeline it gets `2D000` | The earlier statement would have to run twice too. | `aProcedureMayCommitBehindAnotherStatement` |
 | `now()` is the first statement's time | A `BEGIN` that reached the server at once would have to hold the gate, or be begun again after a handoff. Pools keep such empty blocks open. | `nowIsTheTimeOfTheBegin` |
-| pgjdbc's prepared statement loses its table's name | The driver keeps the table's number, and writes it into the text of a catalog query. To fail each such statement once, as a changed one does, would fail transactions at every handoff. | `TypeNumbersTest.aPreparedStatementStillNamesItsTable` |
 | A lost commit is completed without its `NOTIFY`s | No SQL lists a transaction's pending notifications, so a seal cannot pack them. | None |
 | A write that drops a temporary table is refused, unless a whole database moves | What is dropped has left the catalog, and its lock does not say whether it was temporary. | None |

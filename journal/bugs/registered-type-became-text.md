@@ -25,6 +25,9 @@ A second tester (a model) showed that its answer then found nothing in `pg_enum`
 | pgjdbc wrote an `hstore` as an enum, whose old number it had | Its question asks for a single number, and got the store's own | Its texts are known, and get the session's numbers |
 | psycopg gave bytes for the elements of a binary array, in a new statement | Only statements that another store had described were renumbered | A registered type has the session's number inside every value |
 | asyncpg gave strings for an `hstore[]`, or lost its connection | Its question about an array's parts got the store's numbers | That question is translated both ways |
+| psycopg2 gave a string for a type whose number alone had been asked for | Such a question was ignored | Its answer is unchanged, and counts as met |
+| So it did for a table's row type | Those are not listed, and were mapped only towards the server | They are mapped both ways once they are registered |
+| So it did on new connections, for a composite that was registered globally | Only questions with no other catalog were kept for the program | So is psycopg2's. psycopg 3 binds its own, and cannot be told from a driver that asks each time. |
 
 Renumbering every type that the session has met was not built: a driver that reads a composite's fields from `pg_attribute` expects the store's numbers inside it.
 

@@ -27,5 +27,8 @@ The counts of scans can include the session's last few transactions, which can g
 so it goes by them only once the transaction has run something other than a plain query, which may have given a lock up. Pages count beside scans, since the snapshot knows no rebuilt index.
 A test for the role without `pg_locks` then showed that a `READ ONLY` block still got `42501`, from the question about its advisory locks. Both questions now call the function behind that view.
 
+A later tester showed that rows which a pipeline fetches by a Flush go out before the check, and that an error which comes of the empty table is passed on as it is. Both stay:
+a failed transaction can be asked nothing, and the port sends a pipeline's replies as they come once it has seen a Flush.
+
 ## Test
 `RewrittenTablesTest`, and `GateTest.aSnapshotFromBeforeARewriteCannotCommit`. The seal's check has none.

@@ -44,7 +44,7 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Server
     private final SessionMemory memory;
     private final SessionClues clues;
     private final Carried carried;
-    private final TypeNumbers types = new TypeNumbers();
+    private final TypeNumbers types;
     private final ProgramTypes programTypes;
     private final ClientMessages inbox;
     private final Replies replies;
@@ -74,6 +74,7 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Server
         this.memory = new SessionMemory(sessions.room(), loop);
         this.replies = new Replies(client);
         this.clues = new SessionClues(credentials.parameters());
+        this.types = new TypeNumbers(credentials.parameters());
         this.prepared = new Prepared(this::cutter, clues, types);
         this.inbox = new ClientMessages(memory, this::cutter, prepared::isCall);
         this.carried = new Carried(clues, prepared, types.unlisted());

@@ -222,13 +222,26 @@ final class Conversation implements Transactions.Host {
             accept(message, false);
         } else if (type == Frontend.FLUSH) {
             accept(message, false);
-            eager = true;
-            Transaction transaction = transactions.current();
-            if (transaction != null) {
-                transaction.server.hurry();
-            }
+            flush();
         } else {
             serve(message, prepared.statementOf(message));
+        }
+    }
+
+    private void flush() {
+        Transaction transaction = transactions.current();
+        if (transaction != null && transactions.hasOnlyPrepared()) {
+            // asyncpg sends no Sync until the statement is used, which may be never.
+            pause();
+            transactions.rollBack(transaction, () -> {
+                eager = true;
+                resume();
+            });
+            return;
+        }
+        eager = true;
+        if (transaction != null) {
+            transaction.server.hurry();
         }
     }
 
@@ -289,6 +302,7 @@ final class Conversation implements Transactions.Host {
                 return;
             }
             accept(message, true);
+            transaction.hasBound |= runs || message.type() == Frontend.BIND;
             keepText(message, statement, transaction);
             watchForTypeNumbers(message, server);
             prepared.forward(message, statement, transaction);
@@ -376,7 +390,7 @@ final class Conversation implements Transactions.Host {
         transaction.hasRun |= kind.mayTouchRows();
         transaction.hasUncheckedReads |= kind.mayTouchRows();
         transaction.mayHaveMissedRows |= kind.mayTouchRows();
-        transaction.mayHaveUnlocked |= kind != Kind.READ || statement.callsFunction();
+        transaction.ranMoreThanQueries |= kind != Kind.READ || statement.callsFunction();
         transaction.hasSnapshot |=
                 kind.takesSnapshot() || kind == Kind.COPY || (kind == Kind.OTHER && statement.callsFunction());
         transaction.mayHaveRunDdl |= kind == Kind.OTHER;

@@ -63,7 +63,7 @@ public interface Entry {
     /**
      * A statement to send just before the commit, also of a transaction that only read, or null if none is needed. Its error is the client's.
      *
-     * @param hasCause the client may have chosen its isolation level, for a block or for the session, or has written a move's old store
+     * @param hasCause the transaction may have written, or the client may have chosen its isolation level
      */
     @Nullable
     String beforeCommitSql(boolean hasCause);

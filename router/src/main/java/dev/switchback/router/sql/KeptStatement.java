@@ -86,7 +86,7 @@ final class KeptStatement {
     void prepareAgain(Upstream server, TypeNumbers types, boolean inBlock, Consumer<Diagnostic> failed) {
         List<Integer> declared = declaredTypes.stream().map(types::toServer).toList();
         List<Integer> parameterTypes = shape == null ? declared : shape.parameterTypesAt(types.names(), declared);
-        Shape there = new Shape(types.names());
+        Shape there = new Shape(types);
         Runnable send = () -> {
             server.closeStatement(name);
             (origin == null ? server.parse(name, text, parameterTypes) : server.run(origin.text())).onFailure(failed);
@@ -97,6 +97,11 @@ final class KeptStatement {
         } else {
             send.run();
         }
-        server.ifAllAccepted(() -> isOnServer = shape == null || shape.isSameAs(there));
+        server.ifAllAccepted(() -> {
+            isOnServer = shape == null || shape.isSameAs(there);
+            if (isOnServer && shape != null) {
+                types.tables().follow(shape.origins(), there.origins());
+            }
+        });
     }
 }

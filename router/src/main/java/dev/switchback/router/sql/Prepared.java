@@ -183,7 +183,7 @@ final class Prepared {
     /** Sends a message for which the server lacks nothing. */
     void forward(Message message, Statement statement, Transaction transaction) {
         Upstream server = transaction.server;
-        byte[] bytes = message.bytes();
+        byte[] bytes = types.tables().toServer(message);
         String made = null;
         if (message.type() == Frontend.PARSE) {
             bytes = types.toServer(bytes);
@@ -259,7 +259,7 @@ final class Prepared {
         SqlLexer first = new SqlLexer(kept.text);
         // These two give whatever their cursor or their statement gives by then.
         if (first.next() && !first.is("fetch") && !first.is("execute")) {
-            Shape shape = new Shape(types.names());
+            Shape shape = new Shape(types);
             server.describe(kept.name, shape).onFailure(failed);
             server.ifAllAccepted(() -> reweigh(kept, () -> kept.shape = shape));
         }

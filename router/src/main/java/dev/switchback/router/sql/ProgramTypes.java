@@ -45,11 +45,19 @@ final class ProgramTypes {
             "SELECT (?:pg_type\\.oid, typname|t\\.oid, t\\.typname|t\\.typarray, arr\\.typname) {3}FROM pg_catalog\\.pg_type "
                     + "|SELECT e\\.oid, [^;]{1,80}, n\\.nspname, e\\.typname FROM pg_catalog\\.pg_type t JOIN ");
 
-    /**
-     * @param isForProgram its answer may be kept for other connections
-     * @param isDrivers its text is known as a driver's
-     */
-    private record Question(String portal, boolean isForProgram, boolean isDrivers) {}
+    /** Its caller may register the composite for all of its connections. */
+    private static final String OF_PSYCOPG2 = "SELECT t.oid, typarray, attname, atttypid";
+
+    private enum Asker {
+        /** Its text is known. */
+        DRIVER,
+        /** A driver, if it asks for several numbers. */
+        MAYBE_DRIVER,
+        APPLICATION
+    }
+
+    /** @param isForProgram its answer may be kept for other connections */
+    private record Question(String portal, boolean isForProgram, Asker asker) {}
 
     /** Asked only after the login, so that a stranger leaves nothing behind. */
     private final Supplier<ToldTypes> told;
@@ -128,21 +136,22 @@ final class ProgramTypes {
         String portal = isSimple ? "" : Wire.readText(message.body());
         if (OF_PGJDBC.matcher(sql).lookingAt()
                 || TypeLookup.OF_ASYNCPG.matcher(sql).lookingAt()) {
-            return new Question(portal, false, true);
+            return new Question(portal, false, Asker.DRIVER);
         }
         if (message.bytes().length > LONGEST_BYTES || sql.length() > LONGEST_BYTES) {
             return null;
         }
         String text = sql.toString();
-        if (!(text.contains("typarray") || text.contains("AS elemtype"))
-                || !BY_NAME.matcher(text).find()) {
+        if (!text.contains("pg_type") || !BY_NAME.matcher(text).find()) {
             return null;
         }
-        return new Question(
-                portal,
-                !OTHER_CATALOG.matcher(text).find()
-                        && (isSimple || new String(message.bytes(), ISO_8859_1).contains("hstore")),
-                false);
+        if (!text.contains("typarray") && !text.contains("AS elemtype")) {
+            return new Question(portal, false, Asker.APPLICATION);
+        }
+        boolean isForProgram = OTHER_CATALOG.matcher(text).find()
+                ? isSimple && text.startsWith(OF_PSYCOPG2)
+                : isSimple || new String(message.bytes(), ISO_8859_1).contains("hstore");
+        return new Question(portal, isForProgram, Asker.MAYBE_DRIVER);
     }
 
     void endResult() {
@@ -170,8 +179,8 @@ final class ProgramTypes {
                 numberColumns.put(at, isText ? this::tellInText : this::tellInBinaryArray);
             }
         }
-        if (numberColumns.size() == 1 && answered != null && !answered.isDrivers()) {
-            numberColumns.clear();
+        if (answered != null && answered.asker() == Asker.MAYBE_DRIVER && numberColumns.size() == 1) {
+            answered = new Question(answered.portal(), false, Asker.APPLICATION);
         }
     }
 
@@ -214,6 +223,10 @@ final class ProgramTypes {
     }
 
     private int tell(int number) {
+        if (answered != null && answered.asker() == Asker.APPLICATION) {
+            types.noteToldAsItIs(number);
+            return number;
+        }
         String name = types.names().get(number);
         int shown = types.register(number);
         hasNews |= name != null

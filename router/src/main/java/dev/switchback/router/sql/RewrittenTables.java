@@ -38,7 +38,7 @@ record RewrittenTables(
         if (rewritten.text().isEmpty()) {
             then.run();
         } else {
-            askCatalogs(this::goOnUnless, HAS_USED, rewritten.text(), String.valueOf(transaction.mayHaveUnlocked));
+            askCatalogs(this::goOnUnless, HAS_USED, rewritten.text(), String.valueOf(transaction.ranMoreThanQueries));
         }
     }
 

@@ -231,6 +231,7 @@ final class ServerSeat implements Upstream.Listener, StoreSearch.Host {
         }
         dismissal = null;
         isRestoring = true;
+        types.tables().changeServer();
         types.arrive(next.store());
         carried.restore(next.server(), failure -> {
             if (failure == null) {

@@ -20,8 +20,7 @@ final class Shape {
     private static final int BYTES_PER_TYPE = 24;
     private static final int DIGEST_BYTES = 48;
 
-    // What a RowDescription has of a column before its type, and on each side of its modifier.
-    private static final int ORIGIN_BYTES = 6;
+    // What a RowDescription has of a column on each side of its modifier.
     private static final int LENGTH_BYTES = 2;
     private static final int FORMAT_BYTES = 2;
 
@@ -31,10 +30,20 @@ final class Shape {
     private final List<Integer> usersColumnTypes = new ArrayList<>(0);
 
     private final List<Integer> usersColumnPlaces = new ArrayList<>(0);
+    private final TableNumbers tables;
+    private long[] origins = {};
     private byte[] columnsDigest = {};
 
-    Shape(Map<Integer, String> typeNames) {
-        this.typeNames = typeNames;
+    Shape(TypeNumbers types) {
+        this.typeNames = types.names();
+        this.tables = types.tables();
+    }
+
+    /** Where its columns come from, as the client is shown that. None unless {@link TableNumbers#areWatched}. */
+    List<TableNumbers.Column> origins() {
+        return Arrays.stream(origins)
+                .mapToObj(origin -> new TableNumbers.Column((int) (origin >> Integer.SIZE), (short) origin))
+                .toList();
     }
 
     void take(Part description) {
@@ -51,10 +60,15 @@ final class Shape {
     private void takeColumns(ByteBuf body) {
         MessageDigest digest = newDigest();
         int count = Wire.readCount(body);
+        origins = tables.areWatched() ? new long[count] : origins;
         for (int place = 0; place < count; place++) {
             int start = body.readerIndex();
             digest.update(body.nioBuffer(start, Wire.skipText(body).readerIndex() - start));
-            int type = body.skipBytes(ORIGIN_BYTES).readInt();
+            long origin = (long) tables.toClient(body.readInt()) << Integer.SIZE | body.readUnsignedShort();
+            if (tables.areWatched()) {
+                origins[place] = origin;
+            }
+            int type = body.readInt();
             int modifier = body.skipBytes(LENGTH_BYTES).readInt();
             body.skipBytes(FORMAT_BYTES);
             boolean isUsers = TypeNumbers.isUsers(type);
@@ -79,7 +93,9 @@ final class Shape {
     }
 
     int heldBytes() {
-        return DIGEST_BYTES + (parameterTypes.size() + usersColumnTypes.size()) * BYTES_PER_TYPE;
+        return DIGEST_BYTES
+                + (parameterTypes.size() + usersColumnTypes.size()) * BYTES_PER_TYPE
+                + origins.length * Long.BYTES;
     }
 
     /** In another server's numbers. A type that cannot be found there stays as it was declared, if it was. */

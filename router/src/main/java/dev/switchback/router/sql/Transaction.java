@@ -53,6 +53,9 @@ final class Transaction {
 
     boolean hasRun;
 
+    /** It has done more than prepare and describe statements, which outlast it. */
+    boolean hasBound;
+
     /** It is a report, which has given the gate up. */
     boolean hasLetGo;
 
@@ -62,8 +65,8 @@ final class Transaction {
     /** See {@link RewrittenTables}. */
     boolean mayHaveMissedRows;
 
-    /** It may have rolled back to a savepoint, so its locks need not tell all that it has read. */
-    boolean mayHaveUnlocked;
+    /** So it may have written, chosen its level, or rolled back to a savepoint and given locks up. */
+    boolean ranMoreThanQueries;
 
     // Both are false until the server has been asked.
     boolean readsCommitted;

@@ -206,8 +206,7 @@ final class TransactionEnd {
             steps.add(wrote);
         }
         boolean mayHaveOwnLevel = server.hasOwnSettings && !server.readsCommitted;
-        boolean wroteOldStore = transaction.mode() == Entry.Mode.OLD && !transaction.notes.isEmpty();
-        String before = transaction.entry.beforeCommitSql(inBlock || mayHaveOwnLevel || wroteOldStore);
+        String before = transaction.entry.beforeCommitSql(inBlock || mayHaveOwnLevel || transaction.ranMoreThanQueries);
         if (before != null) {
             writer = server.run(before);
             steps.add(writer);

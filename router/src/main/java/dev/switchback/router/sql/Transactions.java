@@ -365,14 +365,23 @@ final class Transactions {
                 clear.run();
             }
         } else {
-            Runnable rollBack = () -> transaction.server.whenQuiet(
-                    () -> ending(transaction, false, then, _ -> then.run()).rollBack());
+            Runnable rollBack = () -> rollBack(transaction, then);
             if (replies.hasFailed()) {
                 rollBack.run();
             } else {
                 ending(transaction, ofSimpleQuery, rollBack, _ -> then.run()).commit();
             }
         }
+    }
+
+    /** Whether the open transaction is the port's own, and nothing would be lost with it. */
+    boolean hasOnlyPrepared() {
+        return open != null && open.stage == Stage.OPEN && !open.hasBound && !block.isOpen();
+    }
+
+    void rollBack(Transaction transaction, Runnable then) {
+        transaction.server.whenQuiet(
+                () -> ending(transaction, false, then, _ -> then.run()).rollBack());
     }
 
     private void awaitClearance(Transaction transaction, Runnable then) {

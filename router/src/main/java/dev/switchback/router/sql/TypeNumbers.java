@@ -26,8 +26,8 @@ final class TypeNumbers {
     /** From here on are the numbers of types whose own is taken. They are positive for a driver that has only signed ones. */
     private static final int FIRST_STAND_IN = 2_000_000_000;
 
-    // What a RowDescription has of each column, before and after its type.
-    private static final int BYTES_BEFORE_TYPE = 6;
+    // What a RowDescription has of each column, between its table and its type, and after that.
+    private static final int BYTES_OF_PLACE = 2;
     private static final int BYTES_AFTER_TYPE = 8;
 
     private record Met(int number, Destination.@Nullable Server where) {}
@@ -41,9 +41,18 @@ final class TypeNumbers {
     private final Set<String> namesLookedUp = new HashSet<>(2);
     private final Set<String> namesRegistered = new HashSet<>(2);
     private final UnlistedTypes unlisted = new UnlistedTypes();
+    private final TableNumbers tables;
     private boolean keepsOtherNumbers;
     private Destination.@Nullable Server server;
     private Map<Integer, String> present = Map.of();
+
+    TypeNumbers(Map<String, String> login) {
+        tables = new TableNumbers(login);
+    }
+
+    TableNumbers tables() {
+        return tables;
+    }
 
     void arrive(Destination store) {
         server = store.server();
@@ -60,7 +69,7 @@ final class TypeNumbers {
     }
 
     boolean showsOtherNumbers() {
-        return keepsOtherNumbers || (visited.size() > 1 && !known.isEmpty());
+        return keepsOtherNumbers || (visited.size() > 1 && (!known.isEmpty() || unlisted.size() > 0));
     }
 
     UnlistedTypes unlisted() {
@@ -73,7 +82,7 @@ final class TypeNumbers {
     }
 
     int heldBytes() {
-        return (known.size() + unlisted.size()) * BYTES_PER_TYPE;
+        return (known.size() + unlisted.size()) * BYTES_PER_TYPE + tables.heldBytes();
     }
 
     /** Gives a Parse message with the present server's numbers. The client's own is left as it is. */
@@ -139,16 +148,27 @@ final class TypeNumbers {
 
     /** As {@link #toServer}, for a question whose answer gets the session's numbers again. */
     int askedAbout(int number) {
-        return known.containsKey(number) ? toServer(number) : number;
+        return known.containsKey(number) || unlisted.has(number) ? toServer(number) : number;
     }
 
     /** As {@link #toClient}, in the answer from which a driver learns the type. */
     int register(int oid) {
         String name = present.get(oid);
+        int shown = toClient(oid);
         if (name != null) {
             namesRegistered.add(name);
+        } else if (isUsers(oid)) {
+            unlisted.toServer(shown);
         }
-        return toClient(oid);
+        return shown;
+    }
+
+    /** The client is told the store's own number, which it may register, or put into SQL. */
+    void noteToldAsItIs(int oid) {
+        String name = present.get(oid);
+        if (name != null && !firstMet.containsKey(name) && !known.containsKey(oid) && !unlisted.hasMoved(oid)) {
+            register(oid);
+        }
     }
 
     /**
@@ -159,7 +179,7 @@ final class TypeNumbers {
     int insideValue(int oid, int whereDescribed) {
         String name = present.get(oid);
         if (name == null) {
-            return whereDescribed;
+            return unlisted.knownAs(oid).orElse(whereDescribed);
         }
         boolean isTaken = !name.equals(known.getOrDefault(whereDescribed, name));
         return isTaken || namesRegistered.contains(name) ? toClient(oid) : whereDescribed;
@@ -169,16 +189,22 @@ final class TypeNumbers {
     void toClient(char type, ByteBuf body) {
         boolean ofRows = type == Backend.ROW_DESCRIPTION;
         for (int left = Wire.readCount(body); left > 0; left--) {
-            int at = (ofRows ? Wire.skipText(body).skipBytes(BYTES_BEFORE_TYPE) : body).readerIndex();
-            body.setInt(at, toClient(Wire.readInt(body)));
+            if (ofRows) {
+                Wire.skipText(body).setInt(body.readerIndex(), tables.toClient(Wire.readInt(body)));
+                body.skipBytes(BYTES_OF_PLACE);
+            }
+            body.setInt(body.readerIndex(), toClient(Wire.readInt(body)));
             body.skipBytes(ofRows ? BYTES_AFTER_TYPE : 0);
         }
     }
 
     int toClient(int oid) {
-        String name = isUsers(oid) ? present.get(oid) : null;
-        if (name == null) {
+        if (!isUsers(oid)) {
             return oid;
+        }
+        String name = present.get(oid);
+        if (name == null) {
+            return unlisted.toClient(oid, known.containsKey(oid));
         }
         Met met = firstMet.get(name);
         boolean isTaken = !name.equals(known.getOrDefault(oid, name)) || unlisted.hasMoved(oid);

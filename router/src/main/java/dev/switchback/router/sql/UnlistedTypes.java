@@ -2,11 +2,15 @@ package dev.switchback.router.sql;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 
-/** The types that a session has sent, and that its store does not list. Most are tables' rows, of which there are too many to list for all. */
+/** The types that a session has sent or registered, and that its store does not list. Most are tables' rows, of which there are too many to list for all. */
 final class UnlistedTypes {
     private static final String NAME_OF = SqlFile.named("type_name.sql");
     private static final String NUMBER_OF = SqlFile.named("type_number.sql");
+
+    /** Above those of {@link TypeNumbers}. */
+    private static final int FIRST_STAND_IN = 2_100_000_000;
 
     // Both by the client's numbers.
     private final Map<Integer, Integer> numbers = new HashMap<>(0);
@@ -28,11 +32,35 @@ final class UnlistedTypes {
         return numbers.computeIfAbsent(number, _ -> number);
     }
 
+    /** The client's number for this one of the present server's, if it has one. */
+    Optional<Integer> knownAs(int there) {
+        return numbers.entrySet().stream()
+                .filter(each -> each.getValue() == there)
+                .map(Map.Entry::getKey)
+                .min(Integer::compareUnsigned);
+    }
+
+    /** @param isTaken the client knows a listed type by that number */
+    int toClient(int there, boolean isTaken) {
+        return knownAs(there).orElseGet(() -> {
+            if (!isTaken && !has(there)) {
+                return there;
+            }
+            int standIn = FIRST_STAND_IN + numbers.size();
+            numbers.put(standIn, there);
+            return standIn;
+        });
+    }
+
     /** Before the server is left. */
     void askNames(Upstream server) {
         numbers.forEach((known, there) -> {
             Answer name = server.run(NAME_OF, Integer.toUnsignedString(there));
-            server.ifAllAccepted(() -> names.put(known, name.text()));
+            server.ifAllAccepted(() -> {
+                if (!name.text().isEmpty()) {
+                    names.put(known, name.text());
+                }
+            });
         });
     }
 

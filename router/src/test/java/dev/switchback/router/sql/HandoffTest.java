@@ -15,6 +15,7 @@ import java.sql.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.util.PGobject;
 
 /** What a session holds follows it to its next server, or the session ends. It never goes on without it. */
@@ -46,6 +47,27 @@ class HandoffTest extends PortFixture {
 
             assertThat(client.ask(Wire.encoded(asking))).contains("D:" + wanted);
             assertThat(client.ask("SELECT pg_backend_pid()")).isNotEqualTo(before);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "named"})
+    void aStatementThatHasOnlyBeenPreparedHoldsNoGate(String name) {
+        try (RawClient client = client()) {
+            assertThat(client.send(parse(name, "SELECT 'kept'").andThen(RawClient.FLUSH))
+                            .readUntil('1'))
+                    .isEqualTo("1");
+            assertThat(store.texts("SELECT pid FROM pg_locks WHERE relation::regclass::text LIKE 'gate%'"
+                            + " AND database = (SELECT oid FROM pg_database WHERE datname = current_database())"))
+                    .isEmpty();
+            handOff("NEW");
+
+            assertThat(client.send(bindAndRun(name).andThen(SYNC)).read()).isEqualTo("2 D:kept C:SELECT 1 Z:I");
+            assertThat(client.send(parse(name + "2", "TABLE absent").andThen(RawClient.FLUSH))
+                            .readUntil('E'))
+                    .isEqualTo("E:42P01");
+            assertThat(client.send(RawClient.run("SELECT 1").andThen(SYNC)).read())
+                    .isEqualTo("Z:I");
         }
     }
 

@@ -74,6 +74,16 @@ class RewrittenTablesTest extends PortFixture {
     }
 
     @Test
+    void aLoneWriteIsCheckedAndSoIsAStringThatChoosesItsLevel() {
+        router.beforeCommitSql = "SELECT 1 / 0";
+        try (RawClient client = client()) {
+            assertThat(client.ask("UPDATE adopted SET n = 2")).contains("22012");
+            assertThat(client.ask("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; TABLE adopted"))
+                    .contains("22012");
+        }
+    }
+
+    @Test
     void aLoneStatementIsCheckedOnceTheSessionKeepsItsSnapshots() {
         router.beforeCommitSql = "SELECT 1 / (current_setting('transaction_isolation') = 'read committed')::integer";
         try (RawClient client = client()) {

@@ -11,13 +11,14 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A driver goes on with the numbers of types that it met in another store. */
 class TypeNumbersTest extends PortFixture {
@@ -67,7 +68,6 @@ class TypeNumbersTest extends PortFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void aPreparedStatementStillNamesItsTable() throws SQLException {
         try (Connection connection = jdbc(port, "prepareThreshold=1");
                 PreparedStatement select = connection.prepareStatement("SELECT id FROM notes")) {
@@ -79,14 +79,51 @@ class TypeNumbersTest extends PortFixture {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"extended", "simple"})
+    void pgjdbcTakesNoTableForAnotherThatHadItsNumber(String mode) throws SQLException {
+        store.execute("CREATE TABLE pay (id int PRIMARY KEY, gross int, tax int); INSERT INTO pay VALUES (1, 0, 0)");
+        try (Connection connection = jdbc(port, "preferQueryMode=" + mode)) {
+            Statement select = connection.createStatement(ResultSet.TYPE_FORWARD_ONLY, ResultSet.CONCUR_UPDATABLE);
+            assertThat(select.executeQuery("TABLE pay").getMetaData().getTableName(1))
+                    .isEqualTo("pay");
+            store.execute("ALTER TABLE pay RENAME TO fee; ALTER TABLE fee RENAME gross TO due");
+            handOff("NEW");
+
+            ResultSet row = select.executeQuery("SELECT * FROM fee");
+
+            assertThat(row.getMetaData().getTableName(1)).isEqualTo("fee");
+            row.next();
+            row.updateInt("due", 5);
+            row.updateRow();
+        }
+        assertThat(store.texts("SELECT due FROM fee")).containsExactly("5");
+    }
+
     private static int numberOf(StandInStore in, String type) {
         return Integer.parseInt(in.texts("SELECT '" + type + "'::regtype::oid").getFirst());
     }
 
     @Test
-    void aProgramThatAskedByNameKeepsThatNumberOnItsLaterConnections() {
-        String question =
-                "SELECT t.oid, typarray FROM pg_type t JOIN pg_namespace ns ON typnamespace = ns.oid WHERE typname = 'mood'";
+    void aNumberThatWasAskedForByItselfStaysGood() {
+        try (RawClient client = client()) {
+            client.ask("SELECT oid FROM pg_type WHERE typname = 'mood'");
+            cutOver();
+
+            client.ask("TABLE moods");
+
+            assertThat(client.firstColumnType).isEqualTo(numberOf(store, "mood"));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                " FROM pg_type t JOIN pg_namespace ns ON typnamespace = ns.oid",
+                ", attname, atttypid FROM pg_type t LEFT JOIN pg_attribute ON attrelid = typrelid"
+            })
+    void aProgramThatAskedByNameKeepsThatNumberOnItsLaterConnections(String more) {
+        String question = "SELECT t.oid, typarray" + more + " WHERE typname = 'mood'";
         int told = numberOf(store, "mood");
         try (RawClient first = client()) {
             assertThat(first.ask(question)).contains("D:" + told);
@@ -107,6 +144,7 @@ class TypeNumbersTest extends PortFixture {
             pair[] | typarray, t.oid FROM pg_type t LEFT JOIN pg_enum ON enumtypid = t.oid WHERE t.oid = 'pair'::regtype
             pair   | t.oid, typelem AS elemtype FROM pg_catalog.pg_type AS t WHERE t.typname = 'pair'
             mood   | atttypid, typarray FROM pg_type JOIN pg_attribute ON attrelid = typrelid WHERE typname = 'pair' AND attnum = 1
+            moods  | t.oid, typarray FROM pg_type t JOIN pg_attribute ON attrelid = typrelid WHERE typname = 'moods' AND attnum = 1
             pair[] | ARRAY[typarray], oid FROM pg_type t WHERE t.oid = to_regtype('pair')""")
     void aTypeThatASessionHasOnlyRegisteredKeepsItsNumber(String type, String question) {
         Consumer<ByteBuf> inText = RawClient.query("SELECT " + question);
@@ -229,7 +267,7 @@ class TypeNumbersTest extends PortFixture {
 
     @Test
     void aTypeKeepsItsNumberThoughAnotherWasLookedUp() {
-        TypeNumbers types = new TypeNumbers();
+        TypeNumbers types = new TypeNumbers(Map.of());
         types.arrive(new Destination("old", store.at("localhost").server(), "", Map.of(20000, "mood", 20001, "tags")));
         int tags = types.toClient(20001);
         types.lookedUp(types.toClient(20000));
@@ -241,7 +279,7 @@ class TypeNumbersTest extends PortFixture {
 
     @Test
     void twoTypesNeverShareANumber() {
-        TypeNumbers types = new TypeNumbers();
+        TypeNumbers types = new TypeNumbers(Map.of());
         types.arrive(new Destination("old", store.at("localhost").server(), "", Map.of(20000, "mood", 20001, "size")));
         int mood = types.toClient(20000);
         types.arrive(new Destination("new", next.at("localhost").server(), "", Map.of(19999, "mood", 20000, "size")));

@@ -1,0 +1,20 @@
+# The port acknowledged a lone write whose wait for the standby was cancelled
+Status: fixed, but for a procedure that commits
+
+## Who found it
+An independent tester (a model), with a real standby and a failover.
+
+## How it showed
+A session with `client_min_messages = error` was open before `synchronous_standby_names` was set. Its `UPDATE` was cancelled while it waited, got success, and was lost in the failover.
+
+## Cause
+Only a warning tells of that cancel. `before_commit` makes it heard, but outside a block it was called only if the store had a synchronous standby when the session entered.
+
+## Fix
+It is called for every transaction that is more than plain queries. That also checks a string that chooses its own level for a rewritten table.
+
+## Test
+`RewrittenTablesTest.aLoneWriteIsCheckedAndSoIsAStringThatChoosesItsLevel` shows the call, and `CancelledCommitTest` what it does.
+
+## Cost
+One more call in the packet of each lone write. Not measured.
