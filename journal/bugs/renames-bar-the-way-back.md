@@ -23,10 +23,11 @@ Whatever has taken a table's name is moved aside meanwhile. The removal does the
 ## What failed on the way
 - The marks of our triggers are kept by name, so a renamed table looked loaded, and the repair then spoiled them. It is now asked under the earlier name.
 - A look at a shard failed while the old table was renamed.
+- The earlier lock did not keep its place in the queue, as the swap's does, so overlapping transactions could have starved it.
 - The list of keys to validate is by name too, and the renamed table's own keys were skipped.
 
 ## Cost
-After a rename, everyone waits while the functions are made, and briefly for each question before that. A stored generated column rewrites the waiting table for `amend`'s trials and once for good, while writers wait. None of it was timed.
+After a rename, everyone waits while the functions are made, and briefly for each question before that. A rollback that is refused asks again every second. A stored generated column rewrites the waiting table for `amend`'s trials and once for good, while writers wait. None of it was timed.
 
 ## What is left
 A repair and an amendment take many transactions, so they cannot run under the earlier names. The functions of one layout name the key's column, so the removal cannot end while that is renamed. Each has a test that is expected to fail.

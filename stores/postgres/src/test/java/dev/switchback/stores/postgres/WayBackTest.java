@@ -257,9 +257,14 @@ class WayBackTest {
                 .formatted(table, assignment);
     }
 
-    @Test
-    void aRollbackThatWritersKeepDefeatingKeepsItsPlaceInTheQueue() throws SQLException {
-        rig.migrate(rig.draft(WIDEN));
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "",
+                "ALTER TABLE orders RENAME TO sales; CREATE VIEW orders AS TABLE sales; GRANT SELECT ON orders TO PUBLIC"
+            })
+    void aRollbackThatWritersKeepDefeatingKeepsItsPlaceInTheQueue(String change) throws SQLException {
+        rig.migrate(rig.draft(WIDEN)).database.alter(change);
         try (Connection holder = rig.database.connectApplication()) {
             Database.execute(holder, "BEGIN; TABLE orders");
             assertThatThrownBy(rig.impatient()::rollBack).isInstanceOf(StoreException.class);

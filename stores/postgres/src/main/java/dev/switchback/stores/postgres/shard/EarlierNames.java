@@ -60,7 +60,7 @@ record EarlierNames(DatasetShard datasetShard, Installed installed, LockAttempt 
         if (present.isEmpty()) {
             return "";
         }
-        session.execute(datasetShard.lock(present, LockMode.EVERYONE, attempt));
+        lock(session, present);
         List<Move> moves = moves(session);
         session.execute(moving(moves));
         return moving(moves.stream().map(Move::reversed).toList())
@@ -78,7 +78,7 @@ record EarlierNames(DatasetShard datasetShard, Installed installed, LockAttempt 
         if (renamedColumns(session).isEmpty()) {
             return tables;
         }
-        session.execute(datasetShard.lock(installed.tables(), LockMode.EVERYONE, attempt));
+        lock(session, installed.tables());
         List<Column> columns = renamedColumns(session);
         session.execute(Unamended.renaming(columns, Column::now, Column::was));
         UnaryOperator<String> twin = Staging.traded(expansion().replacements())::of;
@@ -88,6 +88,10 @@ record EarlierNames(DatasetShard datasetShard, Installed installed, LockAttempt 
                         : new Column(twin.apply(column.relation()), column.was(), column.now()))
                 .toList();
         return Unamended.renaming(afterwards, Column::was, Column::now) + tables;
+    }
+
+    private void lock(Session session, List<String> tables) {
+        session.execute(datasetShard.lock(tables, LockMode.EVERYONE, NameSwap.onTheWayBack(attempt)));
     }
 
     /** Whether the rename goes with the table's name. A column that only the new table has stays with that. */

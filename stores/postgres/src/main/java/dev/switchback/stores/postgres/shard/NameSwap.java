@@ -66,6 +66,10 @@ record NameSwap(DatasetShard datasetShard, DatasetOrders orders, LockAttempt att
                 "wait for the tables to swap their names"));
     }
 
+    static LockAttempt onTheWayBack(LockAttempt attempt) {
+        return attempt.number() >= POLITE_TURNS ? attempt.insisting() : attempt;
+    }
+
     boolean isDue(Installed installed) {
         try (Session session = datasetShard.server().brief()) {
             return due(installed, session.records(template().render("shard/shard#routes"), Route.class))
@@ -138,8 +142,7 @@ record NameSwap(DatasetShard datasetShard, DatasetOrders orders, LockAttempt att
                 code.seal(),
                 spent.setAside(session),
                 renames));
-        boolean insists = expansion.swapped() && attempt.number() >= POLITE_TURNS;
-        commit(session, swap, locked, statements, (insists ? attempt.insisting() : attempt).patience());
+        commit(session, swap, locked, statements, (expansion.swapped() ? onTheWayBack(attempt) : attempt).patience());
         spent.empty(session);
     }
 
