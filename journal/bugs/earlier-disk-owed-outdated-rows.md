@@ -19,4 +19,7 @@ Four small queries as a round begins, in a move that has been amended.
 ## What is left
 If the disk is lost while `amend` is still carrying, nothing tells a deleted row from one that had yet to be sent, and it comes back.
 
-`app-remade-column-gets-dropped-values` still fails. Unlike the test it writes nothing after its backup, so probably no mark shows that disk to be the earlier one. That was not traced.
+## Later: with no write since the backup
+`app-remade-column-gets-dropped-values` still failed. Its amendment had nothing to send, so both disks had the same marks, neither counted as the earlier one, and nothing was compared.
+With equal marks, the disk that lacks the note is now the earlier one (`Suspects.earlier`). The note does not outrank the marks, since a wrong guess would have owed values give way.
+`NewcomerTablesTest.norDoADroppedColumnsValuesIfNothingWasWrittenSince` shows it. It costs two small queries in a readmit with no common mark.

@@ -71,9 +71,14 @@ final class Suspects {
         if (common != null || isOldUnfilled()) {
             return Optional.empty();
         }
-        return ofOld.isBefore(ofNew)
-                ? Optional.of(ends.old())
-                : Optional.of(ends.next()).filter(_ -> ofNew.isBefore(ofOld));
+        if (ofOld.isBefore(ofNew) || ofNew.isBefore(ofOld)) {
+            return Optional.of(ofOld.isBefore(ofNew) ? ends.old() : ends.next());
+        }
+        // An amendment that sent nothing has moved no mark.
+        List<End> unpaid = ends.both().stream()
+                .filter(end -> !end.side().journal().disputes().holdsAmendedValues())
+                .toList();
+        return unpaid.size() == 1 ? Optional.of(unpaid.getFirst()) : Optional.empty();
     }
 
     /** The last readmit that either disk knows to have ended. */

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param layout outside a move there is none
  * @param givesAlibis it has the functions for {@link StoreCalls#alibis}
  * @param tellsCopies it has the function for {@link StoreCalls#copiesRead}
+ * @param keepsNewTables it is a moving group's old store, and has the function for {@link StoreCalls#afterCommits}
  * @param containers the form of each array or composite among the user's types. Null if it has no {@link StoreCalls#toldTypes} either.
  * @param gaps counts the lost commits that a new store has rolled forward
  * @param passDigest the SHA-256 of a new store's pass, in hex
@@ -25,6 +26,7 @@ record GateEntry(
         boolean old,
         boolean givesAlibis,
         boolean tellsCopies,
+        boolean keepsNewTables,
         boolean firesInTurns,
         @Nullable Map<Long, String> containers,
         long gaps,
@@ -44,6 +46,7 @@ record GateEntry(
                 old,
                 givesAlibis,
                 tellsCopies,
+                keepsNewTables,
                 firesInTurns,
                 null,
                 gaps,

@@ -101,6 +101,11 @@ final class RoutedEntry implements Entry {
     }
 
     @Override
+    public @Nullable String afterCommitsSql() {
+        return admission.keepsNewTables() ? new StoreCalls(dataset).afterCommits() : null;
+    }
+
+    @Override
     public String doubtSql(long transactionId) {
         return new StoreCalls(dataset).doubt(transactionId);
     }

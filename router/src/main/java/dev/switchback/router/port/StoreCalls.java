@@ -38,6 +38,10 @@ record StoreCalls(String dataset) {
         return "SELECT " + function("before_commit()");
     }
 
+    String afterCommits() {
+        return "SELECT " + function("after_commits()");
+    }
+
     String seal(long gaps) {
         return "SELECT * FROM " + function("seal(" + gaps + ", $1)");
     }

@@ -68,6 +68,10 @@ public interface Entry {
     @Nullable
     String beforeCommitSql(boolean hasCause);
 
+    /** What makes up for that after a procedure that has committed by itself, or null. It may write, and needs a fresh snapshot for each query. */
+    @Nullable
+    String afterCommitsSql();
+
     /**
      * Has the store's other readers wait for a commit that its synchronous standbys may lack.
      *

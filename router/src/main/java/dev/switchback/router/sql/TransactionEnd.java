@@ -318,6 +318,30 @@ final class TransactionEnd {
         host.close(PortErrors.unknownOutcome(why));
     }
 
+    /** Whatever its error, a procedure may have committed part of its work. The server is quiet. */
+    void followProcedure() {
+        String keep = transaction.entry.afterCommitsSql();
+        if (keep == null) {
+            ended(COMMIT);
+            return;
+        }
+        List<Answer> steps = List.of(
+                server.run("BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE"),
+                server.run(keep).onNotice(transaction::take),
+                server.run(COMMIT).onNotice(transaction::take));
+        server.whenQuiet(() -> {
+            steps.stream()
+                    .map(Answer::failure)
+                    .filter(Objects::nonNull)
+                    .findFirst()
+                    .ifPresent(failure -> withdraw(PortErrors.unknownOutcome(failure.message())));
+            if (server.status() != Backend.IDLE) {
+                server.run(ROLLBACK);
+            }
+            server.whenQuiet(() -> ended(COMMIT));
+        });
+    }
+
     /** The server is done with the transaction. */
     void ended(@Nullable String tag) {
         boolean committed = COMMIT.equals(tag);

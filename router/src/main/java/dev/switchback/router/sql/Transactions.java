@@ -46,6 +46,7 @@ final class Transactions {
     private @Nullable Transaction open;
     private boolean nextIsBare;
     private boolean bareMayChangeTheStore;
+    private boolean bareIsAProcedure;
     private boolean nextIsWatched;
     private boolean runsAgain;
 
@@ -204,6 +205,7 @@ final class Transactions {
             return true;
         }
         nextIsBare = true;
+        bareIsAProcedure = error.is(SqlState.INVALID_TRANSACTION_TERMINATION);
         startOver();
         return true;
     }
@@ -337,9 +339,14 @@ final class Transactions {
     void endBare(Transaction transaction, Runnable then) {
         host.pause();
         transaction.server.whenQuiet(() -> {
+            boolean wasAProcedure = nextIsBare && bareIsAProcedure;
             nextIsBare = false;
-            // Whatever its error, a procedure may have committed part of its work.
-            ending(transaction, false, then, _ -> then.run()).ended(TransactionEnd.COMMIT);
+            TransactionEnd ending = ending(transaction, false, then, _ -> then.run());
+            if (wasAProcedure) {
+                ending.followProcedure();
+            } else {
+                ending.ended(TransactionEnd.COMMIT);
+            }
         });
     }
 

@@ -225,6 +225,7 @@ class RoutedDatabasesTest {
                 true,
                 true,
                 false,
+                false,
                 Map.of(),
                 0,
                 old ? null : Token.hashOf(pass),

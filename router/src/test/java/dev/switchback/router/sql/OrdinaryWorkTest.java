@@ -126,6 +126,23 @@ class OrdinaryWorkTest extends PortFixture {
         assertThat(router.calls).contains("settle");
     }
 
+    @Test
+    void andWhatItHasCommittedIsKeptAndSettledEvenIfItThenFails() {
+        store.turn("OLD");
+        router.afterCommitsSql = "INSERT INTO notes SELECT count(*) FROM notes";
+        try (RawClient client = client()) {
+            assertThat(client.ask("DO $$ BEGIN COMMIT; END $$")).isEqualTo("C:DO Z:I");
+            assertThat(router.calls).contains("settle");
+            assertThat(client.ask("DO $$ BEGIN COMMIT; RAISE 'no'; END $$")).isEqualTo("E:P0001 Z:I");
+            assertThat(client.ask("VACUUM notes")).isEqualTo("C:VACUUM Z:I");
+            assertThat(store.ids()).containsExactly("0", "1");
+
+            router.afterCommitsSql = "SELECT 1 / 0";
+            assertThat(client.ask("DO $$ BEGIN COMMIT; END $$")).endsWith("E:08007 Z:I");
+            assertThat(client.ask("SELECT 1")).endsWith("Z:I").doesNotContain("E:");
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {50_000, 2_000_000})
     void andMayHaveALongArgument(int bytes) {

@@ -28,6 +28,7 @@ final class StandInRouter implements Databases, Database, Room, Roster {
     volatile int parcelBytes;
     volatile String copiesReadSql;
     volatile String beforeCommitSql = "SELECT true";
+    volatile String afterCommitsSql;
     volatile String outwaitOrphansSql = "SELECT";
 
     private final List<Runnable> watchers = new CopyOnWriteArrayList<>();
@@ -193,6 +194,11 @@ final class StandInRouter implements Databases, Database, Room, Roster {
         @Override
         public String beforeCommitSql(boolean hasCause) {
             return hasCause ? beforeCommitSql : null;
+        }
+
+        @Override
+        public String afterCommitsSql() {
+            return afterCommitsSql;
         }
 
         @Override

@@ -9,6 +9,8 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Until amend, anyone may write a moving group's new table, and its rows have two copies. */
 class NewcomerTablesTest {
@@ -155,6 +157,120 @@ class NewcomerTablesTest {
     }
 
     @Test
+    void norDoADroppedColumnsValuesIfNothingWasWrittenSince() throws SQLException {
+        commit("ALTER TABLE account ADD x int; UPDATE account SET x = 1");
+        Database.Backup earlier = rig.awaitMark().backUp(rig.old);
+        commit("ALTER TABLE account DROP x; ALTER TABLE account ADD x int");
+
+        assertThat(rig.amend().restore(earlier).verify().faults()).isEmpty();
+        assertThat(rig.old.texts("SELECT count(x) FROM account")).containsExactly("0");
+    }
+
+    @Test
+    void whatAProcedureCommitsThereOutlastsTheDisk() throws SQLException {
+        rig.old.alter("CREATE TABLE archive (id serial PRIMARY KEY, filler text)");
+        commit("CREATE TABLE queue AS SELECT 1 AS n");
+        Database.Backup earlier = rig.backUp(rig.old);
+        try (PortSession session = port()) {
+            // Too large for a look to read.
+            session.run("""
+                    DO $$ BEGIN
+                      INSERT INTO archive (filler) SELECT repeat('x', 1000) FROM generate_series(1, 2000); COMMIT;
+                      TRUNCATE queue; DELETE FROM archive WHERE id > 2;
+                    END $$""");
+            session.run("SELECT " + Names.of(Fixtures.DATASET).sql() + ".after_commits()");
+            assertThat(session.notes()).isNotEmpty();
+        }
+        rig.awaitEntries(0);
+
+        assertThat(rig.restore(earlier).old.texts("SELECT id FROM archive UNION ALL TABLE queue"))
+                .containsExactlyInAnyOrder("1", "2");
+        assertThat(rig.old.texts("SELECT nextval('archive_id_seq') > 2000")).containsExactly("t");
+    }
+
+    @Test
+    void theFirstWritersOfOneThatWasMadePastThePortDoNotWaitForEachOther() throws SQLException {
+        rig.old.alter("CREATE TABLE event (id int PRIMARY KEY)");
+        Database.Backup earlier = rig.backUp(rig.old);
+        try (PortSession first = port();
+                PortSession second = port()) {
+            first.begin().run("SET LOCAL lock_timeout = '5s'; INSERT INTO event VALUES (1)");
+            second.begin().run("INSERT INTO event VALUES (2)");
+            first.run("SELECT " + Names.of(Fixtures.DATASET).sql() + ".before_commit(); COMMIT");
+            second.run("SELECT " + Names.of(Fixtures.DATASET).sql() + ".before_commit(); COMMIT");
+        }
+        rig.awaitEntries(0);
+
+        assertThat(rig.restore(earlier).old.texts("TABLE event")).containsExactlyInAnyOrder("1", "2");
+    }
+
+    @Test
+    void anAgentGivesItTheTriggerThatItsWritersCouldNot() throws SQLException {
+        rig.old.alter("CREATE TABLE event (id int PRIMARY KEY)");
+        try (PortSession other = port()) {
+            other.begin().run("INSERT INTO event VALUES (2)");
+            commit("SET LOCAL lock_timeout = '5s'; INSERT INTO event VALUES (1)");
+        }
+        awaitInOldStore("SELECT count(*) FROM pg_trigger WHERE tgrelid = 'event'::regclass", "1");
+    }
+
+    @Test
+    void whatIsWrittenOrTruncatedPastThePortGetsItsSecondCopyToo() throws SQLException {
+        commit("CREATE TABLE queue AS SELECT 1 AS n");
+        rig.old.alter("CREATE TABLE seed (n int)");
+        Database.Backup earlier = rig.backUp(rig.old);
+        rig.old.alter("INSERT INTO seed VALUES (7); TRUNCATE queue; SELECT pg_stat_force_next_flush()");
+        awaitInOldStore(
+                "SELECT string_agg(content, '') FROM "
+                        + Names.of(Fixtures.DATASET).move() + ".newcomers",
+                "(7)");
+        rig.awaitEntries(0);
+
+        assertThat(rig.restore(earlier).old.texts("TABLE seed UNION ALL TABLE queue"))
+                .containsExactly("7");
+        assertThat(rig.old.texts("SELECT tgname FROM pg_trigger WHERE tgrelid = 'seed'::regclass"))
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "INSERT INTO note VALUES (2, 1)",
+                "INSERT INTO account VALUES (2); INSERT INTO note VALUES (2, 2); DELETE FROM note WHERE id = 1; DELETE FROM account WHERE id = 1"
+            })
+    void aReaderDoesNotKeepTheRestoredStoreClosed(String write) throws SQLException {
+        commit(
+                "CREATE TABLE note (id int PRIMARY KEY, account int REFERENCES account); INSERT INTO note VALUES (1, 1)");
+        Database.Backup earlier = rig.backUp(rig.old);
+        commit(write);
+        List<String> rows = rig.old.rowsOf(List.of("account", "note"));
+
+        earlier.restore();
+        try (PortSession reader = port()) {
+            reader.run("BEGIN; LOCK account, note IN ACCESS SHARE MODE");
+            assertThat(rig.readmit().awaitRoutes().old.rowsOf(List.of("account", "note")))
+                    .containsExactlyInAnyOrderElementsOf(rows);
+        }
+    }
+
+    @Test
+    void aMembersNewTriggerDoesNotFireAgainForWhatComesBack() throws SQLException {
+        commit("""
+                ALTER TABLE account ADD updated timestamptz;
+                CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.updated = now(); RETURN NEW; END';
+                CREATE TRIGGER touch BEFORE INSERT OR UPDATE ON account FOR EACH ROW EXECUTE FUNCTION touch()""");
+        assertOutlastsTheDisk("UPDATE account SET paid = 1; INSERT INTO account VALUES (2, 0)", "account");
+
+        commit("""
+                CREATE FUNCTION tax() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.paid = NEW.paid + 1; RETURN NEW; END';
+                CREATE TRIGGER tax BEFORE UPDATE ON account FOR EACH ROW EXECUTE FUNCTION tax()""");
+        assertOutlastsTheDisk("UPDATE account SET paid = 5", "account");
+        assertThat(rig.old.texts("SELECT tgenabled FROM pg_trigger WHERE tgname IN ('touch', 'tax')"))
+                .containsExactly("O", "O");
+        assertThat(rig.amend().faults()).isEmpty();
+    }
+
+    @Test
     void noneMayTakeAMembersName() throws SQLException {
         commit("CREATE TABLE successor (LIKE account)");
 
@@ -208,8 +324,22 @@ class NewcomerTablesTest {
         return store.rowsOf(List.of("account", "payment", "refund", "scratch"));
     }
 
+    private void awaitInOldStore(String query, String wanted) {
+        rig.awaitUntil(() -> {
+            try {
+                return List.of(wanted).equals(rig.old.texts(query));
+            } catch (SQLException e) {
+                throw new IllegalStateException(e);
+            }
+        });
+    }
+
+    private PortSession port() throws SQLException {
+        return new PortSession(rig.old.connectOwner(), "main", Fixtures.DATASET);
+    }
+
     private void commit(String sql) throws SQLException {
-        try (PortSession session = new PortSession(rig.old.connectOwner(), "main", Fixtures.DATASET)) {
+        try (PortSession session = port()) {
             session.begin().run("SET LOCAL timezone = 'Asia/Tokyo';" + sql).call("before_commit()");
             session.run("COMMIT");
         }

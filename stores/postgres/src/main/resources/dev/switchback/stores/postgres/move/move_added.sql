@@ -307,6 +307,7 @@ CREATE FUNCTION ${code}.put_due_added() RETURNS void LANGUAGE plpgsql ${pinned} 
 DECLARE
   _was_landing text := current_setting(${landing}, true);
   _due jsonb[];
+  _waking text;
 BEGIN
   IF NOT ${code}.has_added_columns_now() THEN
     RETURN;
@@ -319,6 +320,7 @@ BEGIN
     RETURN;
   END IF;
   PERFORM set_config(${landing}, 'on', true);
+  _waking := ${code}.hush_new_triggers();
   BEGIN
     SET CONSTRAINTS ALL IMMEDIATE;
     PERFORM ${code}.park_added(_due);
@@ -329,6 +331,7 @@ BEGIN
     SET CONSTRAINTS ALL IMMEDIATE;
     _due := ARRAY(SELECT r FROM unnest(_due) r WHERE ${code}.put_added(r, true));
   END;
+  EXECUTE _waking;
   PERFORM set_config(${landing}, concat(_was_landing), true);
   DELETE FROM ${state}.repairs WHERE rows -> 'added' IN (SELECT unnest(_due));
   UPDATE ${move}.added t SET rows = staying FROM (

@@ -208,15 +208,19 @@ END $switchback$;
 
 -- Stores them a parcelful at a time, and has the foreign keys checked at the end. A row can take a unique value only with the one that
 -- gives it up, and deletes cascade into each other, so those come last and together.
-CREATE FUNCTION ${code}.store_in_parts() RETURNS void LANGUAGE plpgsql AS $switchback$
+CREATE FUNCTION ${code}.store_in_parts(_lifts_keys boolean) RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
   _keys ${code}.key[];
   _adding_keys text;
   _ending_loan text;
+  _fills_newcomers boolean := EXISTS (SELECT FROM ${move}.newcomers_due);
+  _waking text := ${code}.hush_new_triggers();
 BEGIN
   SET CONSTRAINTS ALL IMMEDIATE;
-  IF EXISTS (SELECT FROM ${move}.newcomers_due) THEN
+  IF _fills_newcomers AND _lifts_keys THEN
     _adding_keys := ${code}.lift_newcomer_keys();
+  ELSIF _fills_newcomers THEN
+    PERFORM ${code}.thin_newcomers();
   END IF;
   PERFORM ${code}.park_added(ARRAY(SELECT ${code}.without_dropped(added, ARRAY(TABLE ${code}.dropped_origins)) FROM ${code}.held_back));
   PERFORM ${code}.put_due_added();
@@ -234,10 +238,10 @@ BEGIN
   PERFORM set_config(${parking}, '', true), set_config(${keysBeingPut}, '{}', true);
   SET CONSTRAINTS ALL IMMEDIATE;
   EXECUTE _ending_loan;
-  IF _adding_keys IS NOT NULL THEN
-    PERFORM ${code}.refill_newcomers();
-    EXECUTE _adding_keys;
+  IF _fills_newcomers THEN
+    PERFORM ${code}.fill_newcomers(_adding_keys);
   END IF;
+  EXECUTE _waking;
   DELETE FROM ${code}.held_back;
 END $switchback$;
 
@@ -258,10 +262,19 @@ BEGIN
       RETURN NULL;
     END IF;
   END IF;
+  -- Lifting a key waits for readers. Whatever else is wrong comes again below.
+  IF EXISTS (SELECT FROM ${move}.newcomers_due) THEN
+    BEGIN
+      PERFORM ${code}.store_in_parts(false);
+      RETURN NULL;
+    EXCEPTION WHEN OTHERS OR assert_failure THEN
+      NULL;
+    END;
+  END IF;
   LOOP
     BEGIN
       EXECUTE array_to_string(_altering || ''::text, ' DEFERRABLE;');
-      PERFORM ${code}.store_in_parts();
+      PERFORM ${code}.store_in_parts(true);
       EXECUTE array_to_string(_altering || ''::text, ' NOT DEFERRABLE;');
       RETURN NULL;
     EXCEPTION WHEN OTHERS OR assert_failure THEN

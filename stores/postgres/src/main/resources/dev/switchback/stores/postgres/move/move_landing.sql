@@ -292,6 +292,7 @@ LANGUAGE plpgsql AS $switchback$
 DECLARE
   _items ${code}.item[];
   _undoing text;
+  _waking text;
 BEGIN
   _items := ARRAY(
     SELECT i FROM unnest(${code}.unpack(_parcel)) i, LATERAL (SELECT (i.key).*) k
@@ -316,6 +317,9 @@ BEGIN
     IF ${code}.owes() THEN
       PERFORM ${code}.save_owed(ARRAY(SELECT key FROM unnest(_items)));
     END IF;
+    IF ${isOld} AND EXISTS (SELECT FROM ${move}.links WHERE link = _link AND reconciling) THEN
+      _waking := ${code}.hush_new_triggers();
+    END IF;
     _undoing := CASE WHEN starts_with(_parcel.unfit, '+') THEN ${code}.lend_values(_parcel) END;
     _doubt := ${code}.store_items(_link, _items);
     IF _doubt IS NOT NULL THEN
@@ -335,6 +339,9 @@ BEGIN
               SELECT i FROM unnest(_items) i, LATERAL (SELECT (i.key).*) k WHERE EXISTS (
                 SELECT FROM ${state}.versions t
                   WHERE ${versionMatches} AND (t.epoch, t.counter) = (i.epoch, i.counter))) END);
+    IF _waking <> '' THEN
+      EXECUTE _waking;
+    END IF;
   END IF;
 END $switchback$;
 

@@ -58,25 +58,58 @@ BEGIN
 END $switchback$;
 REVOKE ALL ON FUNCTION ${move}.newcomer_written FROM PUBLIC;
 
+-- Those that have been read whole, and as what. One that the port has written awaits the trigger until it has no other writer.
+CREATE TABLE ${code}.newcomers_read (id oid PRIMARY KEY, form text NOT NULL, awaits_trigger boolean NOT NULL);
+
+-- It changes with whatever the trigger misses and the catalog shows. With no trigger, the counts of writes tell within seconds.
+CREATE FUNCTION ${code}.newcomer_form(_table oid, OUT form text, OUT has_trigger boolean, OUT bytes numeric) LANGUAGE plpgsql AS $switchback$
+BEGIN
+  SELECT concat_ws(' ', ${code}.newcomer_name(_table), ${code}.columns_of(_table, '%I %s'), array_agg(concat_ws(' ', relfilenode, coalesce(
+           g.xmin::text, (pg_stat_get_tuples_inserted(id) + pg_stat_get_tuples_updated(id) + pg_stat_get_tuples_deleted(id))::text)) ORDER BY id)),
+         bool_and(tgenabled IS NOT DISTINCT FROM 'O'), sum(pg_relation_size(id))
+  INTO form, has_trigger, bytes
+  FROM (SELECT _table UNION SELECT relid FROM pg_partition_tree(_table)) m(id) JOIN pg_class c ON c.oid = id
+  LEFT JOIN pg_trigger g ON tgrelid = id AND tgname = 'switchback_newcomer_' || _table;
+END $switchback$;
+
+-- The caller has a writer's lock, so two that waited for the trigger's would wait for each other. Says whether the table has it now.
+CREATE FUNCTION ${code}.give_newcomer_trigger(_table regclass) RETURNS boolean LANGUAGE plpgsql AS $switchback$
+BEGIN
+  EXECUTE format('LOCK %1$s IN SHARE ROW EXCLUSIVE MODE NOWAIT;'
+                 'CREATE TRIGGER %2$I AFTER INSERT OR UPDATE OR DELETE ON %1$s FOR EACH ROW EXECUTE FUNCTION %3$s.newcomer_written()',
+                 ${code}.newcomer_name(_table), 'switchback_newcomer_' || _table::oid, ${moveName});
+  RETURN true;
+EXCEPTION WHEN lock_not_available OR duplicate_object THEN
+  RETURN SQLSTATE <> '55P03';
+END $switchback$;
+
 -- At the commit of a transaction that has written the table. It is read whole unless the trigger has seen all of that.
 CREATE FUNCTION ${code}.keep_newcomer(_table regclass, _altered boolean) RETURNS void LANGUAGE plpgsql ${pinned} AS $switchback$
 DECLARE
-  _name text := ${code}.newcomer_name(_table);
   _columns text := ${code}.columns_of(_table, '%I %s');
-  _trigger name := 'switchback_newcomer_' || _table::oid;
   _fires boolean := (SELECT tgenabled = 'O' AND current_setting('session_replication_role') <> 'replica'
-                     FROM pg_trigger WHERE (tgrelid, tgname) = (_table, _trigger));
-  _ids uuid[];
+                     FROM pg_trigger WHERE (tgrelid, tgname) = (_table, 'switchback_newcomer_' || _table::oid));
 BEGIN
   IF _fires IS NULL THEN
-    EXECUTE format('CREATE TRIGGER %I AFTER INSERT OR UPDATE OR DELETE ON %s FOR EACH ROW EXECUTE FUNCTION %s.newcomer_written()',
-                   _trigger, _name, ${moveName});
+    PERFORM ${code}.read_newcomer(_table, NOT ${code}.give_newcomer_trigger(_table));
+  ELSIF NOT _fires OR _altered OR (SELECT min(hashtext(columns)) <> hashtext(_columns) OR max(hashtext(columns)) <> hashtext(_columns)
+                                   FROM ${move}.newcomers WHERE relation = ${code}.newcomer_name(_table)) THEN
+    PERFORM ${code}.read_newcomer(_table, false);
   END IF;
-  IF row_security_active(_table) OR _fires AND NOT _altered AND (
-       SELECT min(hashtext(columns)) = hashtext(_columns) AND max(hashtext(columns)) = hashtext(_columns)
-       FROM ${move}.newcomers WHERE relation = _name) IS NOT FALSE THEN
+END $switchback$;
+
+-- Makes the text equal to the table. Its note has those who do that take turns, and fails one whose snapshot lacks another's work.
+CREATE FUNCTION ${code}.read_newcomer(_table regclass, _awaits_trigger boolean) RETURNS void LANGUAGE plpgsql ${pinned} AS $switchback$
+DECLARE
+  _name text := ${code}.newcomer_name(_table);
+  _columns text := ${code}.columns_of(_table, '%I %s');
+  _ids uuid[];
+BEGIN
+  IF row_security_active(_table) THEN
     RETURN;
   END IF;
+  INSERT INTO ${code}.newcomers_read AS noted SELECT _table, form, _awaits_trigger FROM ${code}.newcomer_form(_table)
+  ON CONFLICT (id) DO UPDATE SET form = excluded.form, awaits_trigger = noted.awaits_trigger OR excluded.awaits_trigger;
   EXECUTE format($sql$
     WITH differing AS MATERIALIZED (
       SELECT id, content FROM (SELECT *, row_number() OVER (PARTITION BY columns, content) FROM %1$s WHERE relation = $1) kept
@@ -156,11 +189,39 @@ BEGIN
     WHERE statement IS NOT NULL);
 END $switchback$;
 
+CREATE FUNCTION ${code}.due_newcomers() RETURNS oid[] LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  RETURN ARRAY(SELECT c.oid FROM ${move}.newcomers_due JOIN pg_class c ON c.oid = to_regclass(relation)
+               WHERE relation <> ALL (${code}.member_names()) AND relkind <> 'S');
+END $switchback$;
+
+-- What their triggers did has come back too.
+CREATE FUNCTION ${code}.hush_newcomers(_tables oid[]) RETURNS text LANGUAGE plpgsql AS $switchback$
+BEGIN
+  RETURN ${code}.hush(ARRAY(SELECT oid FROM pg_trigger WHERE coalesce(pg_partition_root(tgrelid), tgrelid) = ANY (_tables)));
+END $switchback$;
+
+-- Rows that have gone since must not keep a member's from going. Only those that nothing can refer to may go first.
+CREATE FUNCTION ${code}.thin_newcomers() RETURNS void LANGUAGE plpgsql ${pinned} AS $switchback$
+DECLARE
+  _tables oid[] := ARRAY(SELECT unnest(${code}.due_newcomers())
+                         EXCEPT SELECT coalesce(pg_partition_root(confrelid), confrelid) FROM pg_constraint WHERE contype = 'f');
+  _waking text := ${code}.hush_newcomers(_tables);
+  _table regclass;
+BEGIN
+  FOREACH _table IN ARRAY _tables LOOP
+    EXECUTE format('DELETE FROM %s t WHERE NOT EXISTS (SELECT FROM %s g WHERE g.relation = $1 AND g.content = ROW(t.*)::text)', _table, ${newcomersName})
+    USING ${code}.newcomer_name(_table);
+  END LOOP;
+  EXECUTE _waking;
+END $switchback$;
+
 -- Drops the foreign keys of the newcomers that are to be filled, and gives the statements that add them again before the commit.
 -- Those would judge rows half way, and repeat actions whose results have come back already. One stays if its own rows have no copy.
+-- This waits for readers, so it is the second resort.
 CREATE FUNCTION ${code}.lift_newcomer_keys() RETURNS text LANGUAGE plpgsql AS $switchback$
 DECLARE
-  _due oid[] := ARRAY(SELECT to_regclass(relation) FROM ${move}.newcomers_due WHERE relation <> ALL (${code}.member_names()));
+  _due oid[] := ${code}.due_newcomers();
   _dropping text;
   _adding text;
 BEGIN
@@ -176,56 +237,79 @@ BEGIN
   RETURN concat(_adding);
 END $switchback$;
 
--- As a readmit ends: fills the newcomers whose rows it has brought back, in one statement for their foreign keys' sake.
--- What their triggers did has come back too.
+-- Fails if a key's action has changed these tables, or a newcomer that refers to them.
+CREATE FUNCTION ${code}.require_as_kept(_tables oid[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _name text;
+  _differs boolean;
+BEGIN
+  FOR _name IN
+    SELECT ${code}.newcomer_name(unnest(_tables))
+    UNION
+    SELECT name FROM pg_constraint, ${code}.newcomer_name(coalesce(pg_partition_root(conrelid), conrelid)) name
+    WHERE contype = 'f' AND coalesce(pg_partition_root(confrelid), confrelid) = ANY (_tables) AND NOT ARRAY[confdeltype, confupdtype] <@ '{a,r}'
+      AND name <> ALL (${code}.member_names()) AND EXISTS (SELECT FROM ${move}.newcomers WHERE relation = name)
+  LOOP
+    EXECUTE format('SELECT EXISTS (SELECT FROM (SELECT ROW(t.*)::text, 1 FROM %s t UNION ALL SELECT content, -1 FROM %s WHERE relation = $1) r(content, n)
+                                   GROUP BY content HAVING sum(n) <> 0)', _name, ${newcomersName}) INTO _differs USING _name;
+    IF _differs THEN
+      RAISE 'a key''s action has changed %', _name;
+    END IF;
+  END LOOP;
+END $switchback$;
+
+-- As a readmit ends.
 CREATE FUNCTION ${code}.refill_newcomers() RETURNS void LANGUAGE plpgsql ${pinned} SET lock_timeout = '2s' AS $switchback$
+BEGIN
+  PERFORM ${code}.fill_newcomers(NULL);
+EXCEPTION WHEN object_not_in_prerequisite_state OR SQLSTATE 'SB421' THEN
+  PERFORM ${code}.fill_newcomers(${code}.lift_newcomer_keys());
+END $switchback$;
+
+-- Fills the newcomers whose rows a readmit has brought back, in one statement for their foreign keys' sake. _adding_keys is null if
+-- those are in place.
+CREATE FUNCTION ${code}.fill_newcomers(_adding_keys text) RETURNS void LANGUAGE plpgsql ${pinned} AS $switchback$
 DECLARE
   _names text[];
-  _tables oid[];
+  _tables oid[] := ${code}.due_newcomers();
   _statement text;
-  _adding_keys text;
+  _waking text;
 BEGIN
-  _adding_keys := ${code}.lift_newcomer_keys();
   PERFORM setval(seqrelid, (way * max(way * content::numeric))::bigint)
   FROM ${move}.newcomers_due JOIN ${move}.newcomers USING (relation) JOIN pg_sequence ON seqrelid = to_regclass(relation), sign(seqincrement::numeric) way
   WHERE CASE WHEN columns = 'sequence' THEN content::numeric BETWEEN seqmin AND seqmax END GROUP BY seqrelid, way
   HAVING (max(way * content::numeric) > way * pg_sequence_last_value(seqrelid)) IS NOT FALSE;
   WITH due AS (DELETE FROM ${move}.newcomers_due RETURNING relation)
-  SELECT array_agg(relation), array_remove(array_agg(to_regclass(relation)::oid), NULL) INTO _names, _tables
+  SELECT array_agg(relation) INTO _names
   FROM due WHERE relation <> ALL (${code}.member_names()) AND NOT EXISTS (SELECT FROM pg_sequence WHERE seqrelid = to_regclass(relation));
-  IF _names IS NULL THEN
-    RETURN;
-  END IF;
   FOR _statement IN
     SELECT format('%s (%s)', relation, columns) FROM (SELECT DISTINCT relation, columns FROM ${move}.newcomers WHERE relation = ANY (_names)) g
     WHERE columns NOT IN ('sequence', ${code}.columns_of(to_regclass(relation), '%I %s')) OR row_security_active(to_regclass(relation))
   LOOP
     RAISE 'make the table % again, with no policy that binds our role', _statement;
   END LOOP;
+  _waking := ${code}.hush_newcomers(_tables);
+  EXECUTE (
+    SELECT concat('WITH ' || string_agg(format('p%s AS (%s RETURNING 1)', n, part), ', ') || ' SELECT ARRAY['
+                  || string_agg(format('(SELECT count(*) FROM p%s)', n), ', ' ORDER BY turn) || ']')
+    FROM (SELECT part, turn, row_number() OVER () AS n FROM unnest(_tables) id, unnest(${code}.refilling(id)) WITH ORDINALITY p(part, turn)) parts);
+  SET CONSTRAINTS ALL IMMEDIATE;
+  EXECUTE _waking;
   FOR _statement IN
-    WITH firing AS (
-      SELECT format('ALTER TABLE ONLY %s %%s TRIGGER %I', replace(tgrelid::regclass::text, '%', '%%'), replace(tgname, '%', '%%')) AS altering, tgenabled
-      FROM pg_trigger WHERE coalesce(pg_partition_root(tgrelid), tgrelid) = ANY (_tables) AND NOT tgisinternal AND tgenabled IN ('O', 'A'))
-    SELECT statement FROM (
-      SELECT 1, format(altering, 'DISABLE') FROM firing
-      UNION ALL
-      SELECT 2, 'WITH ' || string_agg(format('p%s AS (%s RETURNING 1)', n, part), ', ') || ' SELECT ARRAY['
-                || string_agg(format('(SELECT count(*) FROM p%s)', n), ', ' ORDER BY turn) || ']'
-      FROM (SELECT part, turn, row_number() OVER () AS n FROM unnest(_tables) id, unnest(${code}.refilling(id)) WITH ORDINALITY p(part, turn)) parts
-      UNION ALL SELECT 3, 'SET CONSTRAINTS ALL IMMEDIATE'
-      UNION ALL SELECT 4, format(altering, CASE tgenabled WHEN 'A' THEN 'ENABLE ALWAYS' ELSE 'ENABLE' END) FROM firing
-      UNION ALL
-      SELECT 5, format('SELECT setval(%1$L, max(%2$I)) FROM %3$s HAVING max(%2$I) > coalesce(pg_sequence_last_value(%1$L), 0)',
-                       sequence, attname, attrelid::regclass)
-      FROM (SELECT attrelid, attname FROM pg_attribute WHERE attrelid = ANY (_tables) AND attnum > 0
-              AND atttypid = ANY ('{int2, int4, int8}'::regtype[]) OFFSET 0) a, pg_get_serial_sequence(attrelid::regclass::text, attname) sequence
-      WHERE sequence IS NOT NULL) s(turn, statement)
-    WHERE statement IS NOT NULL ORDER BY turn
+    SELECT format('SELECT setval(%1$L, max(%2$I)) FROM %3$s HAVING max(%2$I) > coalesce(pg_sequence_last_value(%1$L), 0)',
+                  sequence, attname, attrelid::regclass)
+    FROM (SELECT attrelid, attname FROM pg_attribute WHERE attrelid = ANY (_tables) AND attnum > 0
+            AND atttypid = ANY ('{int2, int4, int8}'::regtype[]) OFFSET 0) a, pg_get_serial_sequence(attrelid::regclass::text, attname) sequence
+    WHERE sequence IS NOT NULL
   LOOP
     EXECUTE _statement;
   END LOOP;
   PERFORM ${code}.put_due_added();
-  EXECUTE _adding_keys;
+  IF _adding_keys IS NULL THEN
+    PERFORM ${code}.require_as_kept(_tables);
+  ELSE
+    EXECUTE _adding_keys;
+  END IF;
 EXCEPTION WHEN raise_exception OR integrity_constraint_violation OR data_exception OR syntax_error_or_access_rule_violation THEN
   RAISE object_not_in_prerequisite_state USING MESSAGE = format(
     'the restored store cannot take back the rows of its new tables, which are in %s: %s. To go on without them, run DELETE FROM %s.newcomers_due',

@@ -67,6 +67,77 @@ BEGIN
   END IF;
 END $switchback$;
 
+-- The new tables that are ours to read. Only a store that serves keeps them.
+CREATE FUNCTION ${code}.new_tables() RETURNS SETOF regclass LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  RETURN QUERY
+    SELECT c.oid::regclass FROM (SELECT unnest(${code}.group_tables()) EXCEPT SELECT unnest(${code}.member_names())) t(name)
+    JOIN pg_class c ON c.oid = to_regclass(name)
+    WHERE relkind IN ('r', 'p') AND NOT relispartition AND pg_has_role(relowner, 'USAGE') AND EXISTS (SELECT FROM ${code}.valid_fences WHERE authority)
+      AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname ~ 'switchback_(?!newcomer_)')
+    ORDER BY c.oid;
+END $switchback$;
+
+-- After a procedure that has committed by itself, when nothing tells any more what it has used. It gives no table the trigger, which
+-- would refuse the direct writers of one that the port has never written.
+CREATE FUNCTION ${code}.keep_all_outsiders() RETURNS void LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _due regclass[];
+BEGIN
+  PERFORM pg_advisory_xact_lock_shared(${structureLock});
+  _due := ARRAY(SELECT t FROM ${code}.new_tables() t, ${code}.newcomer_form(t) f
+                WHERE NOT has_trigger OR NOT EXISTS (SELECT FROM ${code}.newcomers_read r WHERE (r.id, r.form) = (t, f.form)) ORDER BY 1);
+  IF _due <> '{}' THEN
+    EXECUTE format('LOCK %s IN ACCESS SHARE MODE', array_to_string(_due, ', '));
+    PERFORM ${code}.read_newcomer(t, false) FROM unnest(_due) t;
+  END IF;
+  IF EXISTS (SELECT FROM ${code}.valid_fences WHERE authority) THEN
+    PERFORM ${code}.forget_gone_newcomers();
+    PERFORM ${code}.keep_new_sequence(seqrelid) FROM pg_sequence JOIN pg_class c ON c.oid = seqrelid
+    WHERE CASE WHEN relpersistence <> 't' AND relnamespace::regnamespace::text !~ '^"?(pg_|switchback[a-z]*_)' AND pg_has_role(relowner, 'USAGE')
+               THEN ${code}.newcomer_name(seqrelid) <> ALL (${sequences}) AND ${code}.would_join(seqrelid) END;
+  END IF;
+END $switchback$;
+
+-- For an agent's look: what no commit on the port could do, or would have heard of. A larger table would hold up the port's SQL unasked.
+CREATE FUNCTION ${code}.tend_newcomers(_may_have_any boolean) RETURNS void LANGUAGE plpgsql ${pinned} SET lock_timeout = '100ms' AS $switchback$
+DECLARE
+  _most_bytes CONSTANT integer := 1024 * 1024;
+  _table regclass;
+  _state record;
+  _changed boolean;
+BEGIN
+  IF NOT (_may_have_any OR EXISTS (SELECT FROM ${code}.newcomers_read)) OR NOT EXISTS (SELECT FROM ${code}.valid_fences WHERE authority) THEN
+    RETURN;
+  END IF;
+  PERFORM pg_advisory_xact_lock_shared(${structureLock}), pg_advisory_xact_lock_shared(${fenceLock});
+  DELETE FROM ${code}.newcomers_read WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = id);
+  _changed := FOUND;
+  FOR _table IN SELECT ${code}.new_tables() LOOP
+    BEGIN
+      SELECT f.has_trigger, r.awaits_trigger, f.bytes <= _most_bytes AND f.form IS DISTINCT FROM r.form AND NOT row_security_active(_table) AS is_due
+      INTO _state FROM ${code}.newcomer_form(_table) f LEFT JOIN ${code}.newcomers_read r ON r.id = _table;
+      IF _state.awaits_trigger OR _state.is_due AND _state.has_trigger THEN
+        EXECUTE format('LOCK %s IN SHARE ROW EXCLUSIVE MODE', _table);
+        PERFORM ${code}.keep_newcomer(_table, _state.is_due);
+        UPDATE ${code}.newcomers_read SET awaits_trigger = false WHERE id = _table;
+      ELSIF _state.is_due THEN
+        PERFORM ${code}.read_newcomer(_table, false);
+      END IF;
+      _changed := _changed OR _state.is_due;
+    -- One table's trouble, such as an event trigger's refusal, must not fail the look.
+    EXCEPTION WHEN OTHERS THEN
+      NULL;
+    END;
+  END LOOP;
+  PERFORM ${code}.forget_gone_newcomers() WHERE _changed;
+EXCEPTION WHEN lock_not_available OR SQLSTATE 'SB421' THEN
+  NULL;
+END $switchback$;
+
+-- name: after_commits
+  PERFORM ${code}.keep_all_outsiders();
+
 -- name: before_commit
   IF _writer IS NOT NULL THEN
     PERFORM ${code}.require_only_members();

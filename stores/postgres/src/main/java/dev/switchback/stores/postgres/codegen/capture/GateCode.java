@@ -19,6 +19,7 @@ public record GateCode(Blueprint blueprint) {
                 .with("isOldOfGroup", isOldOfGroup)
                 .with("requireOnlyMembers", isOldOfGroup ? base.render("move/move_outsiders#before_commit") : "")
                 .with("packAhead", isOld ? base.render("move/move_packed#before_commit") : "")
+                .with("keepAllOutsiders", isOldOfGroup ? base.render("move/move_outsiders#after_commits") : "")
                 .with("eventTriggers", DeferredDrops.eventTriggers())
                 .with("unadmitted", base.render("codegen/capture/unfenced#unadmitted"))
                 .with("recorded", names.setting("recorded"))

@@ -180,6 +180,7 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
                 + "\n" + template.render("move/move_steps#functions")
                 + "\n" + template.render("move/move_landing#functions")
                 + "\n" + template.render("move/move_held_back#functions")
+                + "\n" + template.render("move/move_hushing#functions")
                 + "\n" + template.render("move/move_riders#functions")
                 + "\n" + CommitCode.functions(template)
                 + "\n" + template.with("everyRow", records.everyRow()).render("move/move_partitions#functions");

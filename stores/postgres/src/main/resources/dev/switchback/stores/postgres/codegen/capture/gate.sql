@@ -74,7 +74,7 @@ BEGIN
     RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: this server is a standby';
   END IF;
   admission := ${code}.standing_for_port() || jsonb_build_object(
-    'gate', _gate || '.gate', 'tells_copies', true,
+    'gate', _gate || '.gate', 'tells_copies', true, 'keeps_new_tables', ${isOldOfGroup},
     'checks_every_commit', ${isOldOfGroup} OR current_setting('synchronous_standby_names') <> ''
                            OR current_setting('default_transaction_isolation') NOT LIKE 'read%committed');
   -- Names go as hex, since the session may have any encoding.
@@ -111,6 +111,13 @@ ${packAhead}
   RETURN _writer;
 END $switchback$;
 
+-- For a procedure that has committed by itself, and so past that function. This call is a transaction of its own.
+CREATE OR REPLACE FUNCTION ${sql}.after_commits() RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $switchback$
+BEGIN
+${keepAllOutsiders}
+END $switchback$;
+
 -- Whether the session may have read a write of these links that the new store lacks. Serializable writers that read the
 -- outbox would fail each other.
 CREATE OR REPLACE FUNCTION ${sql}.unsettled(links integer[]) RETURNS boolean
@@ -140,7 +147,7 @@ BEGIN
   END LOOP;
   RETURN jsonb_build_object('links', jsonb_strip_nulls(_read));
 END $switchback$;
-GRANT EXECUTE ON FUNCTION ${sql}.enter, ${sql}.before_commit, ${sql}.unsettled, ${sql}.copies_read TO PUBLIC;
+GRANT EXECUTE ON FUNCTION ${sql}.enter, ${sql}.before_commit, ${sql}.after_commits, ${sql}.unsettled, ${sql}.copies_read TO PUBLIC;
 
 -- Has the port settle the ticket after the commit. No setting of the client's hides an INFO.
 CREATE FUNCTION ${code}.tell_port(_ticket json) RETURNS void LANGUAGE plpgsql AS $switchback$
