@@ -1,18 +1,23 @@
-# A group's `amend` refuses a foreign key that is added again under its name
-Status: open.
+# A group's `amend` refused a foreign key that was added again under its name
+Status: fixed, but for partitioned tables. Found by a model that tested applications' own migrations in a move.
 
-**Found by** a model that tested applications' own migrations in a move.
+## How it showed
+After `DROP CONSTRAINT author, ADD CONSTRAINT author ... ON DELETE CASCADE`, `amend` exited 3 and cutover stayed blocked. Under another name the key passed. Nothing was lost.
 
-**How it shows.** After `DROP CONSTRAINT author, ADD CONSTRAINT author ... ON DELETE CASCADE`, `amend` exits 3 and cutover stays blocked. Under another name the key passes. Nothing is lost.
+## Cause
+`AnnexPlanner` took a key for planned if its table and name were. So the change was treated as a dataset's rebuilt rule, and `CarriedRule` carries no foreign key.
 
-**Cause.** `AnnexPlanner` takes a key for planned if its table and name are. So the change is treated as a dataset's rebuilt rule, and `CarriedRule` carries no foreign key.
+## Fix
+Such a key comes with an annex, which lists it in `remadeKeys`. So does one that an earlier amendment dropped.
 
-**What a fix needs.** This was traced by reading, and not built. Comparing definitions in the planner is not enough, because three more places know a key by its name alone:
+- The amended design loses the earlier key's statements, so cutover and contract know only the later one.
+- The new store drops an earlier key that a reader kept a rollback from dropping, and forgets that an amendment dropped the name.
 
-- `late_keys` keeps the first of two namesakes, so the new store would get the earlier action;
-- the drop is noted in `carried`, and `lacking_keys` then leaves the name out, so it would get no key at cutover;
-- `MoveEnding` takes every statement that adds a dropped name out of contract's script.
+## What failed on the way
+The first plan kept the drop, and compared its amendment's number with the key's. But giving the keys at cutover would have replaced the note of that drop, and the next amendment would then have dropped a live key.
 
-Each would turn a refusal into a missing or wrong key. They need the number of the amendment that brought a key, to compare with that of the drop.
+## Test
+`GroupAmendTest.aForeignKeyThatIsAddedAgainUnderItsNameIsCarried`.
 
-**Test.** `GroupAmendTest.aForeignKeyThatIsAddedAgainUnderItsNameIsCarried`, which is expected to fail.
+## What is left
+A partitioned table's key is planned for each partition, under the same name, and those statements are not replaced. It is still refused.

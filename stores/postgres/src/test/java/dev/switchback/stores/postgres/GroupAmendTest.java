@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -222,6 +223,7 @@ class GroupAmendTest {
             served(rig.amend(), DRAW);
 
             served(rig.restore(earlier.writtenAtOnce(SEQUENCE)), DRAW);
+            served(rig.restore(earlier), DRAW);
             served(rig.restore(empty).verify().cutOver(), DRAW);
             assertEqual(rig);
 
@@ -250,12 +252,40 @@ class GroupAmendTest {
         }
     }
 
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void aForeignKeyThatIsAddedAgainUnderItsNameIsCarried() throws SQLException {
-        assertAmendable(
-                "CREATE TABLE users (id int PRIMARY KEY); CREATE TABLE posts (id int PRIMARY KEY, by int CONSTRAINT author REFERENCES users)",
-                "ALTER TABLE posts DROP CONSTRAINT author, ADD CONSTRAINT author FOREIGN KEY (by) REFERENCES users ON DELETE CASCADE");
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DROP CONSTRAINT author, ADD CONSTRAINT author FOREIGN KEY (by) REFERENCES users ON DELETE CASCADE",
+                "DROP CONSTRAINT author | ADD CONSTRAINT author FOREIGN KEY (by) REFERENCES users ON DELETE CASCADE NOT VALID | ADD more int",
+                "ALTER CONSTRAINT author DEFERRABLE | DROP CONSTRAINT author, ADD CONSTRAINT author FOREIGN KEY (by) REFERENCES users ON DELETE CASCADE"
+            })
+    void aForeignKeyThatIsAddedAgainUnderItsNameIsCarried(String changes) throws Exception {
+        String schema = """
+                CREATE TABLE users (id int PRIMARY KEY); INSERT INTO users VALUES (1), (2), (3);
+                CREATE TABLE posts (id int PRIMARY KEY, by int CONSTRAINT author REFERENCES users, editor int REFERENCES users);
+                COMMENT ON CONSTRAINT author ON posts IS 'the first'; INSERT INTO posts VALUES (1, 1), (2, 2), (3, 3)""";
+        try (Database twin = new Database(schema);
+                MoveRig rig = MoveRig.ofGroup(schema).start().fill().cutOver()) {
+            try (Connection reader = rig.next.getFirst().connectOwner()) {
+                // It keeps the rollback from dropping the earlier key.
+                reader.setAutoCommit(false);
+                reader.createStatement().execute("LOCK posts IN ACCESS SHARE MODE");
+                rig.rollBack();
+            }
+            for (String change : changes.split(" \\| ", -1)) {
+                twin.alter("ALTER TABLE posts " + change);
+                rig.old.alter("ALTER TABLE posts " + change);
+                assertThat(rig.amend().faults()).isEmpty();
+            }
+
+            served(rig.cutOver(), "DELETE FROM users WHERE id = 1");
+            served(rig.amend().rollBack().verify().cutOver(), "DELETE FROM users WHERE id = 2");
+            assertEqual(rig);
+
+            rig.contract().release();
+            assertThat(rig.next.getFirst().texts("SELECT id FROM posts")).containsExactly("3");
+            assertThat(rig.next.getFirst().dumpOfSchema()).isEqualTo(twin.dumpOfSchema());
+        }
     }
 
     @Test

@@ -301,6 +301,26 @@ class NewcomerTablesTest {
     }
 
     @Test
+    void itMayBeGivenLaterMigrationsTogetherWithAnAmendedOne() throws SQLException {
+        String amended = "CREATE TABLE first (id serial PRIMARY KEY);";
+        String later = "CREATE TABLE second (id serial PRIMARY KEY); ALTER TABLE account ADD x int UNIQUE;";
+        Database.Backup earlier = rig.backUp(rig.old);
+        commit(amended);
+        rig.amend();
+        commit(later + "INSERT INTO first DEFAULT VALUES; INSERT INTO second DEFAULT VALUES; UPDATE account SET x = 7");
+        List<String> tables = List.of("account", "first", "second");
+        List<String> rows = rig.old.rowsOf(tables);
+
+        assertThat(rig.restore(earlier.writtenAtOnce(amended + later)).old.rowsOf(tables))
+                .containsExactlyInAnyOrderElementsOf(rows);
+        assertThat(rig.awaitFault("schema_changed").faults().toString()).contains("public.second", "column x");
+
+        commit("DROP TABLE second");
+        assertThat(rig.amend().faults()).isEmpty();
+        assertThat(rig.next.getFirst().texts("SELECT x FROM account")).containsExactly("7");
+    }
+
+    @Test
     void aNewStoreThatWasAwayOrLostItsDiskGetsThemAgain() throws SQLException {
         String kept = "SELECT content FROM " + Names.of(Fixtures.DATASET).move() + ".newcomers";
         commit("CREATE TABLE zone AS SELECT 1 AS n");

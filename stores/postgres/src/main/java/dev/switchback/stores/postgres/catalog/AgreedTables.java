@@ -22,6 +22,10 @@ public record AgreedTables(List<Table> tables, List<DropTarget> unseen, Map<Long
         return new AgreedTables(tables, List.of(), Map.of(), TradedNames.NONE);
     }
 
+    public static AgreedTables without(List<DropTarget> unseen) {
+        return new AgreedTables(List.of(), unseen, Map.of(), TradedNames.NONE);
+    }
+
     public void set(Session session) {
         session.texts("SELECT set_config(?, ?, true)", SETTING, Json.text(this));
     }

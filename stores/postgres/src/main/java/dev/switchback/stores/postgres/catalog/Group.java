@@ -132,7 +132,10 @@ public record Group(Layout layout) {
 
     /** The group as a move's {@link #rowDefinitions} have it, whatever tables and keys have come since. */
     public Mapping resolve(Session session, Names names, Map<String, String> definitions) {
-        List<Table> found = Table.findAll(session, definitions.keySet());
+        List<DropTarget> unseen = AgreedTables.in(session).unseen();
+        List<Table> found = Table.findAll(session, definitions.keySet()).stream()
+                .map(table -> table.without(unseen))
+                .toList();
         if (found.size() < definitions.size()) {
             Set<String> missing = new TreeSet<>(definitions.keySet());
             found.forEach(table -> missing.remove(table.name()));

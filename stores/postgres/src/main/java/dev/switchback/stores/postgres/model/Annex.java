@@ -1,7 +1,9 @@
 package dev.switchback.stores.postgres.model;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -10,6 +12,8 @@ import java.util.stream.Stream;
  * {@link MoveSchema}.
  *
  * @param objects those that {@code create} makes
+ * @param loneSequences the statements that make each one that no column owns, for an old disk that lacks it
+ * @param remadeKeys those in {@code atContract} that take an earlier one's name
  */
 public record Annex(
         int amendment,
@@ -20,9 +24,14 @@ public record Annex(
         String guardOld,
         String unguardOld,
         List<MoveSchema.Sequence> sequences,
-        List<PlannedFact> definitions) {
+        List<PlannedFact> definitions,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> loneSequences,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Alteration.Rule> remadeKeys) {
+    /** One that 0.5 made has neither of the last two. */
     public Annex {
         wholeRows = new TreeMap<>(wholeRows);
+        loneSequences = new TreeMap<>(Objects.requireNonNullElse(loneSequences, Map.of()));
+        remadeKeys = Objects.requireNonNullElse(remadeKeys, List.of());
     }
 
     public List<String> tables() {

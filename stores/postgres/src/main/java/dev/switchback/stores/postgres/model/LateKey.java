@@ -2,9 +2,12 @@ package dev.switchback.stores.postgres.model;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.sql.Sql;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -41,6 +44,28 @@ public record LateKey(String table, String name, String definition, boolean part
                 .map(statements -> statements.substring(
                         LateRule.in(statements).getFirst().statement().length()))
                 .collect(Collectors.joining());
+    }
+
+    /** Contract's statements, but for those that add or validate these keys. */
+    static String without(List<Alteration.Rule> keys, String atContract) {
+        if (keys.isEmpty()) {
+            return atContract;
+        }
+        BiPredicate<String, String> goes = (table, name) -> keys.stream()
+                .anyMatch(key -> key.relation().equals(table) && key.name().equals(name));
+        String rest = VALIDATIONS.matcher(atContract).replaceAll(list -> {
+            List<Validation> staying = Stream.of(Json.read(unquoted(list), Validation[].class))
+                    .filter(each -> !goes.test(each.relation(), each.name()))
+                    .toList();
+            String opening = atContract.substring(list.start(), list.start(1));
+            return Matcher.quoteReplacement(opening + Sql.literal(Json.text(staying)));
+        });
+        for (LateRule rule : LateRule.in(rest)) {
+            if (goes.test(rule.table(), Table.spelled(rule.name()))) {
+                rest = rest.replace(rule.statement(), "");
+            }
+        }
+        return rest;
     }
 
     /** Takes its name as the catalog spells it. */

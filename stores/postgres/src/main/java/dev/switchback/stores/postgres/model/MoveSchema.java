@@ -168,7 +168,11 @@ public record MoveSchema(
     MoveSchema amended(Alteration alteration) {
         List<Annex> annexes = alteration.annexes();
         Map<String, String> rows = new TreeMap<>(wholeRows);
-        annexes.forEach(annex -> rows.putAll(annex.wholeRows()));
+        String lastRules = atContract;
+        for (Annex annex : annexes) {
+            rows.putAll(annex.wholeRows());
+            lastRules = LateKey.without(annex.remadeKeys(), lastRules) + "\n" + annex.atContract();
+        }
         return new MoveSchema(
                 format,
                 keyColumns,
@@ -180,7 +184,7 @@ public record MoveSchema(
                 indexes.stream()
                         .filter(index -> !alteration.dropsFromNewStore(index))
                         .toList(),
-                atContract + joined(annexes, Annex::atContract),
+                lastRules,
                 guardOld + joined(annexes, Annex::guardOld),
                 unguardOld + joined(annexes, Annex::unguardOld),
                 Stream.concat(sequences.stream(), annexes.stream().flatMap(annex -> annex.sequences().stream()))

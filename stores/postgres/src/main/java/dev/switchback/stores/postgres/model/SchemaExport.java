@@ -28,6 +28,14 @@ public record SchemaExport(
         return Stream.of(beforeCopy, afterCopy, atContract).flatMap(List::stream);
     }
 
+    /** That object, with nothing attached. */
+    public SchemaExport only(String identity) {
+        List<Definition> one = objects.stream()
+                .filter(each -> each.identity().equals(identity))
+                .toList();
+        return new SchemaExport(one, List.of(), List.of(), List.of(), List.of());
+    }
+
     public SchemaExport rewritten(UnaryOperator<String> rewrite) {
         UnaryOperator<List<Attachment>> stage =
                 all -> all.stream().map(each -> each.rewritten(rewrite)).toList();

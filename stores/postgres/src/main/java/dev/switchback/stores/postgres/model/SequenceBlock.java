@@ -134,9 +134,17 @@ public record SequenceBlock(
     /** A lone shard keeps the START to which RESTART IDENTITY goes. One of several must stay in its own turn. */
     public String onNewShard(int shard) {
         long first = start + shard * step;
-        return "ALTER SEQUENCE " + name + " INCREMENT " + step * shards + " MINVALUE " + options.min() + " MAXVALUE "
-                + options.max() + " START " + (shards == 1 ? options.start() : first) + " RESTART " + first + " CACHE "
-                + options.cache() + ";";
+        return altering(step * shards, shards == 1 ? options.start() : first, first);
+    }
+
+    /** For an old store that has had to make it again. */
+    public String asItBegan() {
+        return altering(options.increment(), options.start(), options.start());
+    }
+
+    private String altering(long increment, long begins, long next) {
+        return "ALTER SEQUENCE " + name + " INCREMENT " + increment + " MINVALUE " + options.min() + " MAXVALUE "
+                + options.max() + " START " + begins + " RESTART " + next + " CACHE " + options.cache() + ";";
     }
 
     public String capOld() {

@@ -30,6 +30,7 @@ import dev.switchback.stores.postgres.model.StoredSchema;
 import dev.switchback.stores.postgres.shard.DatasetShard;
 import dev.switchback.stores.postgres.shard.DatasetShard.LockMode;
 import dev.switchback.stores.postgres.shard.Installer;
+import dev.switchback.stores.postgres.shard.LostSequences;
 import dev.switchback.stores.postgres.shard.MoveEnding;
 import dev.switchback.stores.postgres.shard.WayBack;
 import dev.switchback.stores.postgres.sql.Sql;
@@ -163,6 +164,7 @@ record MoveInstaller(DatasetShard datasetShard, Move move, LockAttempt attempt) 
         }
         if (old.holdsAGroup()) {
             new RowIndexes(datasetShard, move).build();
+            new LostSequences(datasetShard, move).make(0);
         }
         CodeSwap code = new CodeSwap(datasetShard.names());
         // A constraint trigger gets its guard by being dropped, which waits for readers too.

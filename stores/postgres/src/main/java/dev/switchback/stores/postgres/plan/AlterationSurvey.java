@@ -160,6 +160,11 @@ final class AlterationSurvey {
                 kept.keySet(),
                 expansion == null ? List.of() : expansion.replacements(),
                 shards.stream().map(OnShard::definitions).toList(),
+                annexes.stream()
+                        .filter(annex -> !earlier.annexes().contains(annex))
+                        .flatMap(annex -> annex.remadeKeys().stream())
+                        .map(Rule::key)
+                        .toList(),
                 refusals);
         if (move == null) {
             shards.getFirst().gainedRules().stream()
@@ -177,7 +182,9 @@ final class AlterationSurvey {
         for (Rule rule : List.copyOf(rules)) {
             boolean known = earlier.rules().contains(rule);
             take(rule, known);
-            if (move != null && !known && !redefined.rebuilt().contains(rule) && kept.containsKey(rule.relation())) {
+            boolean isRemade = redefined.rebuilt().contains(rule)
+                    || annexes.stream().anyMatch(annex -> annex.remadeKeys().contains(rule));
+            if (move != null && !known && !isRemade && kept.containsKey(rule.relation())) {
                 refuseNamesake(rule, move);
             }
         }

@@ -10,14 +10,19 @@ import dev.switchback.stores.postgres.catalog.Group;
 import dev.switchback.stores.postgres.catalog.Inspector;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.SqlText;
+import dev.switchback.stores.postgres.codegen.drift.Changes;
 import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.Alteration;
+import dev.switchback.stores.postgres.model.Alteration.Rule;
 import dev.switchback.stores.postgres.model.Annex;
 import dev.switchback.stores.postgres.model.CodeVersion;
 import dev.switchback.stores.postgres.model.Expansion;
+import dev.switchback.stores.postgres.model.FactKey;
 import dev.switchback.stores.postgres.model.LateKey;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.model.MoveSchema;
 import dev.switchback.stores.postgres.model.PlannedFact;
+import dev.switchback.stores.postgres.model.Redefinition;
 import dev.switchback.stores.postgres.model.SchemaExport;
 import dev.switchback.stores.postgres.model.SequenceBlock;
 import dev.switchback.stores.postgres.model.SequenceState;
@@ -30,6 +35,7 @@ import dev.switchback.stores.postgres.sql.Sql;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -77,14 +83,16 @@ final class AnnexPlanner {
         Map<String, String> tables = new TreeMap<>(Group.rowDefinitions(origin.mapping()));
         tables.keySet().removeAll(known.wholeRows().keySet());
         List<LateKey> planned = LateKey.of(known);
+        List<Rule> remade = remadeKeys(origin, planned);
         List<Attachment> late = origin.cargo().atContract().stream()
                 .filter(rule -> tables.containsKey(rule.table())
+                        || remade.contains(asRule(rule))
                         || (rule.kind() == Attachment.Kind.FOREIGN_KEY
                                 && planned.stream().noneMatch(each -> each.is(rule.relation(), rule.name()))))
                 .toList();
         List<SequenceState> sequences = origin.sequences().stream()
                 .filter(sequence -> !known.sequenceNames().contains(sequence.name()))
-                .filter(sequence -> !tables.isEmpty() || standsAlone(sequence))
+                .filter(sequence -> !tables.isEmpty() || standsAlone(sequence.name()))
                 .toList();
         if (tables.isEmpty() && late.isEmpty() && sequences.isEmpty()) {
             return Optional.empty();
@@ -103,6 +111,14 @@ final class AnnexPlanner {
                                     .toList())
                             .guard(),
                     Sql.lines(blocks, block -> block.onNewShard(0))));
+            Map<String, String> lone = new TreeMap<>();
+            for (SequenceBlock block : blocks) {
+                if (standsAlone(block.name())) {
+                    String make = new SchemaImporter(session, release, origin, cargo.only(block.name()), new Remarks())
+                            .statements();
+                    lone.put(block.name(), make + "\n" + block.asItBegan());
+                }
+            }
             Expansion.create(session, "", create);
             List<String> objects =
                     cargo.objects().stream().map(Definition::identity).toList();
@@ -117,13 +133,45 @@ final class AnnexPlanner {
                     blocks.stream().map(SequenceBlock::afterRemoval).toList(),
                     facts.stream()
                             .filter(fact -> objects.contains(fact.holder()))
-                            .toList());
+                            .toList(),
+                    lone,
+                    remade);
         }));
     }
 
-    private boolean standsAlone(SequenceState sequence) {
+    /** The planned keys that have changed under their names, or come back after an amendment dropped them. Validating one is no change. */
+    private List<Rule> remadeKeys(Origin origin, List<LateKey> planned) {
+        List<Redefinition> earlier = Alteration.of(request.earlier()).redefinitions();
+        List<FactKey> changed = inOldStore(session -> {
+            Changes changes = new Changes(session, names);
+            return Stream.concat(
+                            changes.definitions().stream()
+                                    .filter(each -> each.was() != null && !each.isOnlyValidated())
+                                    .filter(each -> earlier.stream()
+                                            .noneMatch(known -> known.key().equals(each.key())
+                                                    && Objects.equals(known.definition(), each.now()))),
+                            changes.gainedRules().stream()
+                                    .filter(each -> earlier.stream()
+                                            .anyMatch(known ->
+                                                    known.key().equals(each.key()) && known.definition() == null)))
+                    .map(Changes.Redefined::key)
+                    .toList();
+        });
+        return origin.cargo().atContract().stream()
+                .filter(rule -> rule.kind() == Attachment.Kind.FOREIGN_KEY && !rule.partitioned())
+                .map(AnnexPlanner::asRule)
+                .filter(rule -> changed.contains(rule.key()))
+                .filter(rule -> planned.stream().anyMatch(each -> each.is(rule.relation(), rule.name())))
+                .toList();
+    }
+
+    private static Rule asRule(Attachment key) {
+        return new Rule(key.relation(), "constraint", key.name());
+    }
+
+    private boolean standsAlone(String sequence) {
         return inOldStore(session -> session.isTrue(names.template()
-                .with("sequence", Sql.literal(sequence.name()))
+                .with("sequence", Sql.literal(sequence))
                 .with("known", Sql.textArray(known.sequenceNames()))
                 .render("shard/annexes#stands_alone")));
     }

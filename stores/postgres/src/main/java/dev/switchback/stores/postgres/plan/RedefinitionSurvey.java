@@ -34,6 +34,7 @@ final class RedefinitionSurvey {
     private final List<Replacement> replacements;
     private final Refusals refusals;
     private final List<OnShard> shards;
+    private final List<FactKey> remadeKeys;
     private final List<Redefinition> fresh = new ArrayList<>();
     private final List<Rule> rebuilt = new ArrayList<>();
 
@@ -46,27 +47,35 @@ final class RedefinitionSurvey {
             Set<FactKey> agreed,
             boolean serves) {}
 
-    /** {@code kept} has the old tables that the new layout has as they are. */
+    /** {@code kept} has the old tables that the new layout has as they are. {@code remadeKeys} reach a group's new store with an annex. */
     RedefinitionSurvey(
             Inspection.OfAmendment request,
             Set<String> kept,
             List<Replacement> replacements,
             List<OnShard> shards,
+            List<FactKey> remadeKeys,
             Refusals refusals) {
         this.request = request;
         this.kept = kept;
         this.replacements = replacements;
         this.shards = shards;
+        this.remadeKeys = remadeKeys;
         this.refusals = refusals;
         Map<FactKey, Redefined> inOld = changesIn(true);
         Map<FactKey, Redefined> inNew = changesIn(false);
         inOld.values().forEach(change -> take(change, true, inNew.get(change.key())));
+        shardsOf(true)
+                .flatMap(shard -> shard.gainedRules().stream())
+                .filter(gained -> remadeKeys.contains(gained.key()))
+                .forEach(this::keep);
         inNew.values().forEach(change -> take(change, false, inOld.get(change.key())));
     }
 
     /** With the earlier amendments' too, for a shard that was restored or has yet to be amended. */
     List<Redefinition> all() {
-        List<Redefinition> before = Alteration.of(request.earlier()).redefinitions();
+        List<Redefinition> before = Alteration.of(request.earlier()).redefinitions().stream()
+                .filter(each -> !remadeKeys.contains(each.key()))
+                .toList();
         List<Redefinition> partitions =
                 fresh.stream().filter(Redefinition::isOfAPartition).toList();
         List<Redefinition> outdated = Stream.concat(
@@ -101,7 +110,7 @@ final class RedefinitionSurvey {
                         .allMatch(Redefined::emptyPartition);
     }
 
-    /** Within one store: a rule that every shard has gained, so that a disk from before it gets it as it loses any that it replaced. */
+    /** A rule that every old shard has gained, so that a disk from before it gets it as it loses any that it replaced. */
     void keep(Redefined gained) {
         fresh.add(new Redefinition(number(), true, gained.key(), gained.root(), gained.now(), gained.make(), true)
                 .built());
@@ -217,8 +226,7 @@ final class RedefinitionSurvey {
 
     private void rebuild(Redefined change) {
         // A foreign key that was not valid joins the new store at contract, when nothing could validate it.
-        if (!Objects.toString(change.now()).startsWith("FOREIGN KEY")
-                || !Objects.equals(change.was(), change.now() + " NOT VALID")) {
+        if (!change.isOnlyValidated() && !remadeKeys.contains(change.key())) {
             fresh.add(new Redefinition(number(), false, change.key(), change.root(), null, change.unmake(), false));
             rebuilt.add(new Rule(change.holder(), change.kind(), change.name()));
         }

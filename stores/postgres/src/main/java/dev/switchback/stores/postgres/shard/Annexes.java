@@ -2,6 +2,7 @@ package dev.switchback.stores.postgres.shard;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.ProblemException;
+import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.postgres.catalog.CatalogChange;
 import dev.switchback.stores.postgres.catalog.Group;
 import dev.switchback.stores.postgres.catalog.MappedTable;
@@ -10,6 +11,7 @@ import dev.switchback.stores.postgres.codegen.drift.Changes;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Alteration;
 import dev.switchback.stores.postgres.model.Annex;
+import dev.switchback.stores.postgres.model.FactKey;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.model.MoveSchema;
@@ -81,18 +83,47 @@ record Annexes(
         }
     }
 
+    /** The new store may still hold an earlier key of a remade one's name, if a reader kept a rollback from dropping it. */
+    void dropIdleKeys(int amended, LockAttempt attempt) {
+        if (!remadeSince(amended).isEmpty()) {
+            datasetShard.stepFrom(installed, installed.tables(), DatasetShard.LockMode.EVERYONE, session -> {
+                SqlTemplate template = datasetShard.names().template();
+                if (session.isTrue(template.fill("SELECT EXISTS (TABLE ${code}.given_keys)"))) {
+                    session.commit(datasetShard.lock(installed.tables(), DatasetShard.LockMode.EVERYONE, attempt) + "\n"
+                            + template.render("move/move_keys#before_amending"));
+                }
+            });
+        }
+    }
+
+    private List<FactKey> remadeSince(int amended) {
+        return alteration().annexes().stream()
+                .filter(annex -> move != null && !move.isOld() && annex.amendment() > amended)
+                .flatMap(annex -> annex.remadeKeys().stream())
+                .map(Alteration.Rule::key)
+                .toList();
+    }
+
     /** The statement that counts these objects among those that the move has made in the new store. */
     static String noting(Names names, List<CatalogChange.Added> objects) {
         return names.template().with("objects", Sql.literal(Json.text(objects))).render(TEMPLATES + "note_objects");
     }
 
-    /** The changes that are not of the new tables. */
+    /** The changes that are not of the new tables. One that came after the amendment stays a change, and waits for the next. */
     Changes.Found others(Changes.Found changes) {
-        return changes.without(tables()::contains);
+        boolean mayHaveNewcomers = move != null && move.isOld() && move.layout().holdsAGroup();
+        return changes.without(table -> tables().contains(table)
+                || (mayHaveNewcomers && !installed.tables().contains(table)));
     }
 
-    /** Between making the next functions and locking the tables. */
-    void prepare(Session session, Blueprint blueprint) {
+    /** Between making the next functions and locking the tables. {@code amended} is the number that the present ones have. */
+    void prepare(Session session, Blueprint blueprint, int amended) {
+        if (move != null && move.isOld() && blueprint.isOfAGroup()) {
+            session.execute(blueprint.template().render(TEMPLATES + "leave_newcomers_out"));
+        }
+        if (!remadeSince(amended).isEmpty()) {
+            session.texts(blueprint.template().render(TEMPLATES + "forget_drops"), Json.text(remadeSince(amended)));
+        }
         if (!due().isEmpty()) {
             SqlTemplate template = scopeOf(blueprint)
                     .with(

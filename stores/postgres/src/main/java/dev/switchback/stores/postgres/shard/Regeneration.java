@@ -6,6 +6,7 @@ import dev.switchback.protocol.spec.Layout;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.postgres.catalog.AgreedTables;
 import dev.switchback.stores.postgres.catalog.DeferredDrops;
+import dev.switchback.stores.postgres.catalog.DropTarget;
 import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.catalog.Table.Column;
@@ -79,6 +80,7 @@ public record Regeneration(
         CodeVersion stamp;
         List<AddedColumn> missing;
         boolean restarted;
+        Annexes annexes;
         try (Session session = datasetShard.server().brief()) {
             stamp = CodeVersion.read(session, datasetShard.names());
             if (!takesPart(session, installed)
@@ -88,16 +90,19 @@ public record Regeneration(
                     || !(amends(stamp) || stamp.isOfEarlierRelease() || isRespelled(session))) {
                 return Optional.empty();
             }
-            Annexes.read(session, datasetShard, installed, move).create();
+            annexes = Annexes.read(session, datasetShard, installed, move);
+            annexes.create();
             missing = missingColumns(session);
-            restarted = move == null
-                    ? !installed.admitted()
-                    : session.isTrue(datasetShard.names().template().render("move/move_disputes#in_doubt"));
+            restarted = hasRestarted(session, installed);
         }
         Redefiner redefiner = Redefiner.of(datasetShard.names(), Alteration.of(amendment), isInOldStore())
                 .overruling(restarted);
         if (amends(stamp)) {
             redefiner.giveObjects(datasetShard, installed);
+            annexes.dropIdleKeys(stamp.amendment(), attempt);
+            if (restarted && move != null && move.isOld()) {
+                new LostSequences(datasetShard, move).make(stamp.amendment());
+            }
         }
         if (!missing.isEmpty()) {
             // By itself, because it locks readers out too. The present functions go on as if the columns were not
@@ -119,7 +124,8 @@ public record Regeneration(
                 if (!datasetShard.beginFrom(installed, session)) {
                     return Optional.empty();
                 }
-                carry = new Carry(blueprint(session, installed), changes(session, installed));
+                Changes.Found changes = changesToCarry(session, installed);
+                carry = new Carry(blueprint(session, installed), changes);
             }
             new AddedValues(datasetShard, installed, carry)
                     .find(attempt, Alteration.of(amendment).droppedColumns());
@@ -149,8 +155,11 @@ public record Regeneration(
         } else if (!amending) {
             AgreedTables.of(served.differing(table -> table)).set(session);
         }
+        Changes.Found changes = amending ? changesToCarry(session, installed) : null;
         Blueprint blueprint = blueprint(session, installed);
-        Changes.Found changes = amending ? covered(changes(session, installed), blueprint) : null;
+        if (changes != null) {
+            requireCovered(changes, blueprint);
+        }
         if (changes != null
                 && !new AddedValues(datasetShard, installed, new Carry(blueprint, changes)).areFound(session)) {
             // The shard still looks outdated, so the next turn scans again.
@@ -159,10 +168,11 @@ public record Regeneration(
         if (amending && widen(session, tables, attempt)) {
             blueprint = blueprint(session, installed);
         }
+        int amended = CodeVersion.read(session, datasetShard.names()).amendment();
         CodeSwap code = new CodeSwap(datasetShard.names());
         code.prepare(session, blueprint);
         Facts.inherit(session, code.names());
-        annexes.prepare(session, blueprint);
+        annexes.prepare(session, blueprint, amended);
         if (changes != null) {
             Facts.agree(
                     session,
@@ -210,9 +220,42 @@ public record Regeneration(
         return !statements.isEmpty();
     }
 
-    private Changes.Found changes(Session session, Installed installed) {
-        return Annexes.read(session, datasetShard, installed, move)
+    private boolean hasRestarted(Session session, Installed installed) {
+        return move == null
+                ? !installed.admitted()
+                : session.isTrue(datasetShard.names().template().render("move/move_disputes#in_doubt"));
+    }
+
+    /**
+     * A group's restored old store may have been given later migrations together with this amendment's tables. No {@code amend} could
+     * carry those while it is closed, so the transaction's blueprints leave them out, and they stay changes.
+     */
+    private Changes.Found changesToCarry(Session session, Installed installed) {
+        Changes.Found all = Annexes.read(session, datasetShard, installed, move)
                 .others(new Changes(session, datasetShard.names()).found());
+        if (move == null || !move.isOld() || !old.holdsAGroup() || !hasRestarted(session, installed)) {
+            return all;
+        }
+        List<Changes.Column> later = all.columns().stream()
+                .filter(changed -> changed.was() == null && !isAmended(changed))
+                .toList();
+        AgreedTables.without(later.stream()
+                        .map(column -> new DropTarget(column.relation(), column.now()))
+                        .toList())
+                .set(session);
+        return new Changes.Found(
+                all.columns().stream().filter(each -> !later.contains(each)).toList(),
+                all.rules().stream()
+                        .filter(Alteration.of(amendment).rules()::contains)
+                        .toList());
+    }
+
+    private boolean isAmended(Changes.Column changed) {
+        return changed.was() == null
+                && Alteration.of(amendment)
+                        .columnsIn(isInOldStore())
+                        .anyMatch(each -> each.table().equals(changed.relation())
+                                && each.column().name().equals(changed.now()));
     }
 
     public Blueprint blueprint(Session session, Installed installed) {
@@ -241,22 +284,17 @@ public record Regeneration(
                 .toList();
     }
 
-    private Changes.Found covered(Changes.Found changes, Blueprint blueprint) {
+    private void requireCovered(Changes.Found changes, Blueprint blueprint) {
         Alteration alteration = Alteration.of(amendment);
-        Stream<Boolean> known = changes.columns().stream()
-                .map(changed -> changed.was() == null
-                        && alteration
-                                .columnsIn(isInOldStore())
-                                .anyMatch(each -> each.table().equals(changed.relation())
-                                        && each.column().name().equals(changed.now())));
         boolean sameRecord = move == null
                 || Sql.list(blueprint.old().fields(), Column::definition)
                         .equals(Sql.list(alteration.record(), Column::definition));
-        if (!known.allMatch(Boolean::booleanValue) || !alteration.rules().containsAll(changes.rules()) || !sameRecord) {
+        if (!changes.columns().stream().allMatch(this::isAmended)
+                || !alteration.rules().containsAll(changes.rules())
+                || !sameRecord) {
             throw ProblemException.refused(
                     "schema_changed", "a table has been altered again since amend looked at it", "run amend again");
         }
-        return changes;
     }
 
     /** Late orders may be about a migration that has ended. */

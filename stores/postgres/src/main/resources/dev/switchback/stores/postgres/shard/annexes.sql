@@ -23,6 +23,15 @@ UNION ALL
 SELECT * FROM ${code}.facts()
 WHERE NOT ${isOld} AND holder = ANY (${objects}) AND kind NOT IN ('column', 'blind spots') AND definition IS NOT NULL;
 
+-- name: leave_newcomers_out
+-- New functions agree to the columns of every table that they see.
+DELETE FROM ${code}.agreed WHERE to_regclass(root) NOT IN (SELECT to_regclass(unnest(${code}.member_names())));
+
+-- name: forget_drops
+-- A key that an amendment has dropped would be left out at cutover and contract.
+DELETE FROM ${code}.carried
+WHERE amendment >= 0 AND (holder, kind, name) IN (SELECT * FROM json_to_recordset(?::json) k(holder text, kind text, name text)) RETURNING name
+
 -- name: begin_owing
 CREATE TABLE IF NOT EXISTS ${oldCode}.owed (${keyDefinition}, PRIMARY KEY (${keyNames}));
 

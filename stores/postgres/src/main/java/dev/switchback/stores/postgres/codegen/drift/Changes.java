@@ -49,6 +49,10 @@ public record Changes(Session session, Names names) {
             return new FactKey(holder, kind, name);
         }
 
+        public boolean isOnlyValidated() {
+            return now != null && now.startsWith("FOREIGN KEY") && (now + " NOT VALID").equals(was);
+        }
+
         public String inWords() {
             if (was != null && now != null) {
                 return key().label() + " has changed";
