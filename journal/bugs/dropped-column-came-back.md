@@ -24,7 +24,10 @@ A store leaves out returned values whose origin it has dropped. An amendment lis
 A dump's catalog forgets dropped columns, so after its restore the column counted as lost to that. Each look now notes their origins in a table, which the dump has.
 That costs a scan of the tables' columns in each look. `AddedValuesTest.norAfterADumpWhichForgetsTheDrop` failed without it.
 
-Left: a dump from before the look that follows the drop, if the column is gone in it or is dropped after its restore. The restored table has other numbers, so nothing ties the drop to the kept values.
+A column that was dropped after the restore had another origin by then, so nothing tied the drop to the kept values. Each look now also notes the origins of the added columns that are there, by name.
+A drop counts for all that were noted under its name. `AddedValuesTest.norIfTheDropComesAfterADumpsRestore` shows it.
+
+Left: a dump from before the look that follows the `ADD`, and a column that is dropped and added again before the first look at the restored store.
 
 ## Test
 `AddedValuesTest.aDroppedColumnsValuesReachNoNamesakeAtAmend` and the one after it. All five cases failed before.

@@ -20,7 +20,6 @@ builds it in the transaction that drops its forerunner. That shard is amended be
 
 ## Cost
 A disk that cannot take its amendment now stays closed, where it used to serve reads: until the cause is removed, or in one database until a rollback. The rule is built under the table's lock.
-A change that is made after `amend` has looked, on a server that restarts before its refit, is written over.
 
 ## What failed on the way
 The first try took the rules from the list that `amend` already had, and the test still failed. A table that the migration replaces is not on that list, because contract takes its new rules along.
@@ -29,6 +28,9 @@ The first try took the rules from the list that `amend` already had, and the tes
 An amendment has no statement for such a rule, so an earlier disk stayed closed. A restarted server now drops its own and builds the amended one, which still fails if the disk's rows break it.
 `MissedAmendmentsTest.aForeignKeyAndACheckThatWereChangedInBothStoresAreMadeAgain` timed out without that.
 
-## Still open: a change after `amend` has looked
+## Later: a change after `amend` has looked
 Two ways to tell it from an earlier disk's definition were weighed, and neither was built. The journal's marks cannot, since DDL moves none. The amendment could record how far each shard's WAL had come, but that says nothing after
 a dump is restored, and a disk that has served since its restore may pass that place again.
+
+Now `amend`'s inspection leaves a mark of the catalog's state on each shard, and the amendment lists those. A restarted disk that has one is from after the look, so its refit refuses as any other does, until `amend` runs again.
+`EarlierDiskTest.oneThatHasChangedSinceAmendLookedOutlastsARestart` shows it. The cost is one row in a table of ours for an inspection that finds a changed definition, also with `--dry-run`.

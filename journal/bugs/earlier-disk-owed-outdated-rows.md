@@ -16,8 +16,13 @@ No round of verification begins while either store owes a value, so a round's be
 ## Cost
 Four small queries as a round begins, in a move that has been amended.
 
-## What is left
-If the disk is lost while `amend` is still carrying, nothing tells a deleted row from one that had yet to be sent, and it comes back.
+## Later: while `amend` is still carrying
+No note exists yet, and a deleted row came back. Worse, a row that was inserted since the backup and had yet to be sent was lost, although the new store had it as text.
+That text is frozen when the table becomes a member. So the readmit now takes it for every record that has no version (`hold_back_uncarried`), and stores those with the ones that were held back, since they may refer to each other.
+Filling the table before the disk takes the amendment was weighed, but the members that its rows refer to are still behind then.
+`NewcomerTablesTest.norIfTheDiskIsLostBeforeAmendHasCarriedTheTable` shows it. Such a readmit takes one more pass.
+
+Left: an added column that was dropped and added again has no such text, and in that window gets the disk's values.
 
 ## Later: with no write since the backup
 `app-remade-column-gets-dropped-values` still failed. Its amendment had nothing to send, so both disks had the same marks, neither counted as the earlier one, and nothing was compared.

@@ -229,6 +229,8 @@ final class LinkSteps {
             // At contract the old store is about to go, so it need not be able to hold what the new one has taken.
             if (!contracting) {
                 reconciler.send(next);
+                reconciler.takeBackUncarried(
+                        Objects.requireNonNull(dataset.migration()).amendment());
                 reconciler.requireAllTakenBack();
                 reconciler.passOnHorizon(next);
             }

@@ -3,6 +3,7 @@ package dev.switchback.agent.move;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.Version;
+import dev.switchback.protocol.spec.Amendment;
 import dev.switchback.stores.api.Contents;
 import dev.switchback.stores.api.Journal;
 import dev.switchback.stores.api.Parcel;
@@ -180,6 +181,20 @@ final class Reconciler {
                 throw e;
             }
             notTakenBack = e;
+        }
+    }
+
+    /** Gives an earlier old disk the rows of new tables that the amendment had yet to carry. It must have been sent all else. */
+    void takeBackUncarried(@Nullable Amendment amendment) {
+        Siblings old = ends.old().side().siblings().orElse(null);
+        if (amendment != null
+                && old != null
+                && !ends.next().side().journal().disputes().holdsAmendedValues()
+                && old.holdBackUncarried(epoch, amendment)) {
+            // The next pass sends them on.
+            throw old.storeHeldBack(epoch)
+                    .map(Reconciler::cannotTakeBack)
+                    .orElseGet(() -> StoreException.notReady("the old store has just taken back its new tables' rows"));
         }
     }
 

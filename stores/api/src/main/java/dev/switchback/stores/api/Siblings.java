@@ -1,6 +1,7 @@
 package dev.switchback.stores.api;
 
 import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.spec.Amendment;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -28,6 +29,12 @@ public interface Siblings {
      * @return why the store rejects one, if it does
      */
     Optional<String> landRiders(Epoch readmit, Epoch since);
+
+    /**
+     * For a store that has been sent all that the other has, while this amendment had yet to carry its new tables. Says whether their rows
+     * must change for that, which {@link #storeHeldBack} then does.
+     */
+    boolean holdBackUncarried(Epoch readmit, Amendment amendment);
 
     /** Stores as one all that the store has rejected in its links' readmits. Says why it cannot, if so. */
     Optional<String> storeHeldBack(Epoch readmit);

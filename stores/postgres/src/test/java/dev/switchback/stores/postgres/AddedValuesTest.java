@@ -299,6 +299,21 @@ class AddedValuesTest {
     }
 
     @Test
+    void norIfTheDropComesAfterADumpsRestore() throws Exception {
+        try (MoveRig rig = moving()) {
+            rig.old.alter("ALTER TABLE boxes ADD colour text");
+            Rig.served(rig.wrapped("UPDATE boxes SET colour = 'red'"));
+            rig.awaitFault("schema_changed").restore(rig.old.dumpFor(""));
+            rig.old.alter("ALTER TABLE boxes DROP colour");
+            rig.verify().cutOver();
+
+            rig.next.getFirst().alter("ALTER TABLE boxes ADD colour text");
+
+            assertThat(rig.amend().records().toString()).contains("colour").doesNotContain("red");
+        }
+    }
+
+    @Test
     void norAtARestoreWhileThoseOfAnotherColumnComeBack() throws SQLException {
         try (MoveRig rig = moving()) {
             rig.old.alter("ALTER TABLE boxes ADD colour text, ADD shade text");

@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation.Kind;
@@ -147,6 +148,31 @@ class EarlierDiskTest {
                             + " WHERE (table_schema, table_name, column_name) = ('public', 'jobs', 'tries')"))
                     .containsExactly("2");
             assertThat(rig.verify().faults()).isEmpty();
+        }
+    }
+
+    @Test
+    void oneThatHasChangedSinceAmendLookedOutlastsARestart() throws SQLException {
+        try (MoveRig rig = jobs()) {
+            rig.start().fill().old.alter("ALTER TABLE jobs ALTER tries SET DEFAULT 1");
+            rig.inspectAmendment().stopAgent();
+            rig.old.alter("ALTER TABLE jobs ALTER tries SET DEFAULT 2");
+            rig.forgetTheOldRun();
+
+            assertThatThrownBy(() -> rig.refit(true)).hasMessageContaining("altered again");
+
+            assertThat(rig.inspectAmendment()
+                            .startAgent()
+                            .readmit()
+                            .awaitRoutes()
+                            .verify()
+                            .faults())
+                    .isEmpty();
+            assertThat(rig.next
+                            .getFirst()
+                            .texts("SELECT column_default FROM information_schema.columns"
+                                    + " WHERE (table_schema, table_name, column_name) = ('public', 'jobs', 'tries')"))
+                    .containsExactly("2");
         }
     }
 

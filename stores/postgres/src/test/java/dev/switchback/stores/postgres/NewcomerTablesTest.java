@@ -157,6 +157,28 @@ class NewcomerTablesTest {
     }
 
     @Test
+    void norIfTheDiskIsLostBeforeAmendHasCarriedTheTable() throws SQLException {
+        commit("""
+                CREATE TABLE pass (id int PRIMARY KEY, note json); INSERT INTO pass VALUES (1), (2), (3);
+                CREATE TABLE swipe (pass int REFERENCES pass); INSERT INTO swipe VALUES (1), (2), (2)""");
+        Database.Backup earlier = rig.backUp(rig.old);
+        commit("""
+                DELETE FROM swipe WHERE pass = 1; DELETE FROM pass WHERE id = 1; UPDATE pass SET note = '{ }';
+                INSERT INTO pass VALUES (4); INSERT INTO swipe VALUES (2), (4)""");
+        List<String> tables = List.of("pass", "swipe");
+        List<String> rows = rig.old.rowsOf(tables);
+        rig.inspectAmendment().stopAgent();
+        rig.refit(false);
+        rig.refit(true);
+
+        earlier.restore();
+
+        assertThat(rig.startAgent().readmit().awaitRoutes().verify().faults()).isEmpty();
+        assertThat(rig.old.rowsOf(tables)).containsExactlyInAnyOrderElementsOf(rows);
+        assertThat(rig.next.getFirst().rowsOf(tables)).containsExactlyInAnyOrderElementsOf(rows);
+    }
+
+    @Test
     void norDoADroppedColumnsValuesIfNothingWasWrittenSince() throws SQLException {
         commit("ALTER TABLE account ADD x int; UPDATE account SET x = 1");
         Database.Backup earlier = rig.awaitMark().backUp(rig.old);

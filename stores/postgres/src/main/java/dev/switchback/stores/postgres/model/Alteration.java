@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param droppedColumns in a move, the origins of kept values that must reach no column of the same name
  * @param annexes what a group has gained, in order
  * @param widenings of all amendments so far
+ * @param surveys the marks that this one's inspection has left on the shards, which an earlier disk lacks
  */
 public record Alteration(
         int format,
@@ -34,16 +35,19 @@ public record Alteration(
         List<Redefinition> redefinitions,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> droppedColumns,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Annex> annexes,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Widening> widenings) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Widening> widenings,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> surveys) {
     public static final int FORMAT = 2;
 
     static final Alteration NONE = new Alteration(
-            FORMAT, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
+            FORMAT, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(),
+            List.of());
 
     /** Format 1 has no {@code redefinitions}. */
     public Alteration {
         redefinitions = Objects.requireNonNullElse(redefinitions, List.of());
         annexes = Objects.requireNonNullElse(annexes, List.of());
+        surveys = Objects.requireNonNullElse(surveys, List.of());
         widenings = Objects.requireNonNullElse(widenings, List.of());
         droppedColumns = Objects.requireNonNullElse(droppedColumns, List.of());
     }
@@ -160,6 +164,7 @@ public record Alteration(
                 redefinitions,
                 droppedColumns,
                 annexes,
-                widenings);
+                widenings,
+                surveys);
     }
 }

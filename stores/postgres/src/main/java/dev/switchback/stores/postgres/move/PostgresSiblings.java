@@ -1,11 +1,13 @@
 package dev.switchback.stores.postgres.move;
 
 import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.spec.Amendment;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.api.Siblings;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.Alteration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -65,6 +67,24 @@ record PostgresSiblings(LinkCalls calls) implements Siblings {
             rejection = rejection.or(() -> reason);
         }
         return rejection;
+    }
+
+    @Override
+    public boolean holdBackUncarried(Epoch readmit, Amendment amendment) {
+        String[] tables = Alteration.of(amendment).annexes().stream()
+                .filter(annex -> annex.amendment() == amendment.number())
+                .flatMap(annex -> annex.tables().stream())
+                .toArray(String[]::new);
+        if (tables.length == 0) {
+            return false;
+        }
+        try (Session session = calls.datasetShard().server().background()) {
+            return session.isTrue(
+                    calls.datasetShard().names().template().fill("SELECT ${code}.hold_back_uncarried(?, ?, ?)"),
+                    calls.link(),
+                    readmit.value(),
+                    tables);
+        }
     }
 
     @Override

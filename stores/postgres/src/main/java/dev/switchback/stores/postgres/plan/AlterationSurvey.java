@@ -69,6 +69,7 @@ final class AlterationSurvey {
 
     private List<Redefinition> redefinitions = List.of();
     private List<String> droppedColumns = List.of();
+    private List<String> surveys = List.of();
 
     private record KeptTable(Table table, List<String> key) {}
 
@@ -103,7 +104,8 @@ final class AlterationSurvey {
                 redefinitions,
                 droppedColumns,
                 annexes,
-                List.copyOf(widenings));
+                List.copyOf(widenings),
+                surveys);
     }
 
     /** In words. */
@@ -194,6 +196,14 @@ final class AlterationSurvey {
             if (move != null) {
                 inspector.onEveryShard(move.store(), (session, _) -> tryRedefinitions(session, false));
             }
+            surveys = Stream.concat(
+                            Stream.of(request.store()), Stream.ofNullable(move).map(MoveOrders::store))
+                    .flatMap(store ->
+                            inspector
+                                    .onEveryShard(store, (session, _) -> new Changes(session, names).noteSurvey())
+                                    .stream())
+                    .flatMap(List::stream)
+                    .toList();
         }
     }
 

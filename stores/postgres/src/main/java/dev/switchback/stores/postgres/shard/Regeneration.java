@@ -80,6 +80,7 @@ public record Regeneration(
         CodeVersion stamp;
         List<AddedColumn> missing;
         boolean restarted;
+        boolean mayBeEarlier;
         Annexes annexes;
         try (Session session = datasetShard.server().brief()) {
             stamp = CodeVersion.read(session, datasetShard.names());
@@ -94,9 +95,12 @@ public record Regeneration(
             annexes.create();
             missing = missingColumns(session);
             restarted = hasRestarted(session, installed);
+            mayBeEarlier = restarted
+                    && !new Changes(session, datasetShard.names())
+                            .hasHadSurvey(Alteration.of(amendment).surveys());
         }
         Redefiner redefiner = Redefiner.of(datasetShard.names(), Alteration.of(amendment), isInOldStore())
-                .overruling(restarted);
+                .overruling(mayBeEarlier);
         if (amends(stamp)) {
             redefiner.giveObjects(datasetShard, installed);
             annexes.dropIdleKeys(stamp.amendment(), attempt);

@@ -18,9 +18,20 @@ CREATE VIEW ${code}.added_columns AS
     LATERAL (SELECT attrelid, attnum, attname FROM pg_attribute WHERE attrelid = to_regclass(relation) AND attnum > 0
                AND NOT attisdropped AND attgenerated = '' AND attname <> ALL (known) OFFSET 0) a;
 
+-- A dump's restore gives a column another origin. These are all that the looks have seen for each one that is there.
+CREATE TABLE ${code}.seen_origins (relation text, name text, origin text, PRIMARY KEY (relation, name, origin));
+
 -- A restored table may have the number that it had before, and then a live column has a noted origin.
 CREATE VIEW ${code}.dropped_origins AS
-  (${droppedColumns}) UNION (TABLE ${move}.dropped EXCEPT SELECT origin FROM ${code}.added_columns);
+  (${droppedColumns})
+  UNION
+  (TABLE ${move}.dropped
+   UNION
+   SELECT origin FROM ${code}.seen_origins WHERE (relation, name) IN (
+     SELECT relation, name FROM ${code}.seen_origins WHERE origin IN (${droppedColumns})
+        OR to_regclass(relation) IS NOT NULL
+           AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = to_regclass(relation) AND attname::text COLLATE "default" = name))
+   EXCEPT SELECT origin FROM ${code}.added_columns);
 
 -- The rows without their values from these dropped columns. A row that has no others is left out.
 CREATE FUNCTION ${code}.without_dropped(_rows jsonb, _dropped text[]) RETURNS SETOF jsonb LANGUAGE sql IMMUTABLE
@@ -465,7 +476,11 @@ pg_catalog.concat_ws(' ', ${server}, attrelid, attnum)
 -- An earlier release's store has no such table.
 DO $switchback$ BEGIN
   IF to_regclass(${codeName} || '.dropped_origins') IS NOT NULL THEN
-    INSERT INTO ${move}.dropped (${droppedColumns}) EXCEPT TABLE ${move}.dropped ON CONFLICT DO NOTHING;
+    WITH gone AS MATERIALIZED (TABLE ${code}.dropped_origins),
+    forgotten AS (DELETE FROM ${code}.seen_origins s WHERE origin IN (TABLE gone)
+                     OR EXISTS (SELECT FROM ${code}.added_columns renamed WHERE renamed.origin = s.origin AND renamed.name <> s.name))
+    INSERT INTO ${move}.dropped TABLE gone EXCEPT TABLE ${move}.dropped ON CONFLICT DO NOTHING;
+    INSERT INTO ${code}.seen_origins SELECT relation, name, origin FROM ${code}.added_columns EXCEPT TABLE ${code}.seen_origins ON CONFLICT DO NOTHING;
   END IF;
 END $switchback$
 

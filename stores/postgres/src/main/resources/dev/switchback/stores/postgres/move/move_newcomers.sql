@@ -315,3 +315,37 @@ EXCEPTION WHEN raise_exception OR integrity_constraint_violation OR data_excepti
     'the restored store cannot take back the rows of its new tables, which are in %s: %s. To go on without them, run DELETE FROM %s.newcomers_due',
     ${newcomersName}, CASE WHEN SQLSTATE LIKE '22%' THEN 'SQLSTATE ' || SQLSTATE ELSE SQLERRM END, ${moveName});
 END $switchback$;
+
+-- For a disk from before the amendment that has made these tables members, if that had yet to carry their rows. What was kept as text
+-- is then the only copy of each record that has no version. Says whether any such record differs here, and is now held back.
+CREATE FUNCTION ${code}.hold_back_uncarried(_link integer, _epoch bigint, _names text[]) RETURNS boolean LANGUAGE plpgsql ${pinned} AS $switchback$
+DECLARE
+  _m ${code}.member;
+  _records text;
+  _held bigint;
+  _any boolean := false;
+BEGIN
+  PERFORM ${code}.enter_as_mirror(_link, array_fill(_epoch, ARRAY[${buckets}])), ${code}.lock_link(_link);
+  FOR _m IN
+    SELECT m.* FROM ${move}.newcomers_due d, ${code}.member(d.relation) m
+    WHERE m.name = ANY (_names)
+      AND NOT EXISTS (SELECT FROM ${move}.newcomers WHERE relation = m.name AND columns <> ${code}.columns_of(to_regclass(m.name), '%I %s'))
+  LOOP
+    _records := CASE WHEN _m.shared
+      THEN 'SELECT k2, array_agg(n || held ORDER BY held COLLATE "C")::text FROM (SELECT %s, %s, count(*) FROM %s GROUP BY 1, 2) alike(k2, held, n) GROUP BY 1'
+      ELSE 'SELECT %s, %s FROM %s' END;
+    EXECUTE format($sql$
+      INSERT INTO %1$s.held_back
+      SELECT $1, k2, $2, $3, $3, 1, CASE WHEN kept.held IS NOT NULL THEN ROW($1, k2, kept.held)::%1$s.record::text END, false
+      FROM (%2$s) kept(k2, held) FULL JOIN (%3$s) here(k2, held) USING (k2)
+      WHERE kept.held IS DISTINCT FROM here.held AND k2 NOT IN (SELECT v.k2 FROM %4$s.versions v WHERE v.k1 = $1)
+      ON CONFLICT DO NOTHING$sql$, ${codeName},
+      format(_records, _m.key, _m.fields, format('(SELECT r.* FROM %s g, unnest(ARRAY[g.content::%s]) r WHERE g.relation = $1) t%s',
+                                                 ${newcomersName}, _m.name, _m.aliases)),
+      format(_records, _m.key, _m.fields, _m.source || ' t'), ${stateName})
+    USING _m.name, _link, _epoch;
+    GET DIAGNOSTICS _held = ROW_COUNT;
+    _any := _any OR _held > 0;
+  END LOOP;
+  RETURN _any;
+END $switchback$;

@@ -37,6 +37,9 @@ CREATE VIEW ${code}.changed_definitions AS
 -- Which amendment last set each definition here.
 CREATE TABLE ${code}.carried (holder text, kind text, name text, amendment integer NOT NULL, make text, PRIMARY KEY (holder, kind, name));
 
+-- The states of the catalog in which amend has looked at this disk.
+CREATE TABLE ${code}.surveyed (mark text PRIMARY KEY);
+
 -- The keys that move_keys.sql has added count as carried, so that contract leaves them out. No amendment has this number.
 CREATE VIEW ${code}.given_keys AS SELECT * FROM ${code}.carried WHERE kind = 'constraint' AND amendment = -1;
 
@@ -58,6 +61,13 @@ LATERAL (SELECT 'DO ' || quote_literal(
 LATERAL (SELECT earlier <@ later AND count(DISTINCT xmin::text) = 1
          FROM (SELECT xmin FROM pg_enum WHERE enumtypid = CASE WHEN renames IS NOT NULL THEN to_regtype(holder) END ORDER BY oid LIMIT cardinality(earlier) + 1) oldest) made(dumped)
 ORDER BY holder, kind, name
+
+-- name: note_survey
+INSERT INTO ${code}.surveyed SELECT md5(${code}.catalog_mark(objects, words)) FROM ${code}.reading
+ON CONFLICT (mark) DO UPDATE SET mark = excluded.mark RETURNING mark
+
+-- name: was_surveyed
+SELECT EXISTS (SELECT FROM ${code}.surveyed WHERE mark = ANY (?))
 
 -- name: gained_rules
 SELECT holder, kind, name, root, was, now, make, unmake, unsettled,

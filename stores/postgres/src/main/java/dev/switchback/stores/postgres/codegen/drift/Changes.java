@@ -95,6 +95,22 @@ public record Changes(Session session, Names names) {
                 : List.of();
     }
 
+    /** Leaves a mark of the catalog's state on this disk, and gives it. An earlier release's functions keep none. */
+    public List<String> noteSurvey() {
+        return keepsSurveys() ? session.texts(names.template().render("shard/changes#note_survey")) : List.of();
+    }
+
+    /** Whether this disk is from after one of these. */
+    public boolean hasHadSurvey(List<String> marks) {
+        return keepsSurveys()
+                && session.isTrue(
+                        names.template().render("shard/changes#was_surveyed"), (Object) marks.toArray(String[]::new));
+    }
+
+    private boolean keepsSurveys() {
+        return session.hasRelation(names.code() + ".surveyed");
+    }
+
     /** The columns of the table that have lost theirs. */
     public List<String> droppedDefaults(String table) {
         return definitions().stream()
