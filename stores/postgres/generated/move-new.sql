@@ -241,7 +241,7 @@ CREATE DOMAIN switchbacksql_leave_requests.latch AS boolean
 
 CREATE FUNCTION switchback_leave_requests.is_at_home(token text) RETURNS boolean
     LANGUAGE sql STABLE
-    AS $$SELECT '"switchback_leave_requests".boot'::pg_catalog.regclass::pg_catalog.oid OPERATOR(pg_catalog.=) 17158::pg_catalog.oid AND token OPERATOR(pg_catalog.<>) '' AND pg_catalog.starts_with(pg_catalog.pg_relation_filepath('"switchback_leave_requests".boot'), 'base/13573/')$$;
+    AS $$SELECT '"switchback_leave_requests".boot'::pg_catalog.regclass::pg_catalog.oid OPERATOR(pg_catalog.=) 17166::pg_catalog.oid AND token OPERATOR(pg_catalog.<>) '' AND pg_catalog.starts_with(pg_catalog.pg_relation_filepath('"switchback_leave_requests".boot'), 'base/13573/')$$;
 
 CREATE FUNCTION switchback_leave_requests.leave_home() RETURNS trigger
     LANGUAGE plpgsql SECURITY DEFINER
@@ -516,7 +516,7 @@ CREATE FUNCTION switchbackfn_leave_requests.ask_for_readmit(_link integer, _run 
 BEGIN
   PERFORM "switchbackfn_leave_requests".lock_fences(250);
   IF "switchbackfn_leave_requests".lock_lost(_link, _run, _xid, _number) THEN
-    UPDATE "switchbackmv_leave_requests".fences SET boot = '' WHERE link = _link;
+    DELETE FROM "switchback_leave_requests".boot;
   END IF;
 END $$;
 
@@ -2717,6 +2717,38 @@ BEGIN
     ELSE _value END;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.hush(_triggers oid[]) RETURNS text
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  -- A table cannot be altered while its events are deferred.
+  _firing CONSTANT text := 'SET CONSTRAINTS ALL IMMEDIATE;';
+  _hushing text;
+  _waking text;
+BEGIN
+  SELECT string_agg(format(altering, tgrelid::regclass, 'DISABLE', tgname), '' ORDER BY tgrelid),
+         string_agg(format(altering, tgrelid::regclass, CASE tgenabled WHEN 'A' THEN 'ENABLE ALWAYS' ELSE 'ENABLE' END, tgname), '')
+  INTO _hushing, _waking
+  FROM pg_trigger, concat('ALTER TABLE ONLY %s %s TRIGGER %I;') altering
+  WHERE oid = ANY (_triggers) AND NOT tgisinternal AND tgenabled IN ('O', 'A');
+  EXECUTE concat(_firing || _hushing);
+  RETURN concat(_firing || _waking);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.hush_new_triggers() RETURNS text
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RETURN "switchbackfn_leave_requests".hush(ARRAY(
+    SELECT g.oid FROM "switchback_leave_requests".state, unnest(tables) t(name),
+      LATERAL (SELECT to_regclass(t.name) UNION SELECT relid FROM pg_partition_tree(to_regclass(t.name))) m(id)
+    JOIN pg_trigger g ON tgrelid = m.id AND NOT tgisinternal AND tgname !~ '^(0_)?switchback_'
+    JOIN pg_proc p ON p.oid = tgfoid AND pronamespace::regnamespace::text !~ '^"?switchback[a-z]*_'
+    WHERE false AND strpos(pg_get_triggerdef(g.oid), 'switchback.landing_1038803020') = 0 AND (
+      SELECT bool_and(kind = 'trigger') FROM "switchbackfn_leave_requests".agreed a
+      WHERE kind IN ('trigger', 'guard on') AND a.name = tgname::text COLLATE "default" AND to_regclass(a.root) = to_regclass(t.name)) IS NOT TRUE));
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.if_parentless(_name text) RETURNS regclass
     LANGUAGE plpgsql IMMUTABLE
     AS $$
@@ -4201,6 +4233,12 @@ EXCEPTION WHEN check_violation THEN
     RAISE;
   END IF;
 END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.many_clash() RETURNS boolean
+    LANGUAGE sql STABLE
+    AS $$
+  SELECT EXISTS (SELECT FROM "switchbackfn_leave_requests".held_back WHERE clash OFFSET 1000)
+$$;
 
 CREATE FUNCTION switchbackfn_leave_requests.mark_new_partitions() RETURNS void
     LANGUAGE plpgsql
@@ -5888,6 +5926,7 @@ CREATE FUNCTION switchbackfn_leave_requests.put_due_added() RETURNS void
 DECLARE
   _was_landing text := current_setting('switchback.landing_1038803020', true);
   _due jsonb[];
+  _waking text;
 BEGIN
   IF NOT "switchbackfn_leave_requests".has_added_columns_now() THEN
     RETURN;
@@ -5900,6 +5939,7 @@ BEGIN
     RETURN;
   END IF;
   PERFORM set_config('switchback.landing_1038803020', 'on', true);
+  _waking := "switchbackfn_leave_requests".hush_new_triggers();
   BEGIN
     SET CONSTRAINTS ALL IMMEDIATE;
     PERFORM "switchbackfn_leave_requests".park_added(_due);
@@ -5910,6 +5950,7 @@ BEGIN
     SET CONSTRAINTS ALL IMMEDIATE;
     _due := ARRAY(SELECT r FROM unnest(_due) r WHERE "switchbackfn_leave_requests".put_added(r, true));
   END;
+  EXECUTE _waking;
   PERFORM set_config('switchback.landing_1038803020', concat(_was_landing), true);
   DELETE FROM "switchback_leave_requests".repairs WHERE rows -> 'added' IN (SELECT unnest(_due));
   UPDATE "switchbackmv_leave_requests".added t SET rows = staying FROM (
@@ -8095,10 +8136,24 @@ BEGIN
   PERFORM "switchbackfn_leave_requests".enter_as_mirror(_link, array_fill(_epoch, ARRAY[16]));
   PERFORM "switchbackfn_leave_requests".lock_link(link) FROM (SELECT link FROM "switchbackmv_leave_requests".links WHERE reconciling ORDER BY link) l;
   PERFORM "switchbackfn_leave_requests".prune_held_back();
+  IF "switchbackfn_leave_requests".many_clash() AND NOT EXISTS (SELECT FROM "switchbackfn_leave_requests".held_back WHERE added IS NOT NULL) THEN
+    IF "switchbackfn_leave_requests".store_held_back(_link, true) THEN
+      RETURN NULL;
+    END IF;
+  END IF;
+  -- Lifting a key waits for readers. Whatever else is wrong comes again below.
+  IF EXISTS (SELECT FROM "switchbackmv_leave_requests".newcomers_due) THEN
+    BEGIN
+      PERFORM "switchbackfn_leave_requests".store_in_parts(false);
+      RETURN NULL;
+    EXCEPTION WHEN OTHERS OR assert_failure THEN
+      NULL;
+    END;
+  END IF;
   LOOP
     BEGIN
       EXECUTE array_to_string(_altering || ''::text, ' DEFERRABLE;');
-      PERFORM "switchbackfn_leave_requests".store_in_parts();
+      PERFORM "switchbackfn_leave_requests".store_in_parts(true);
       EXECUTE array_to_string(_altering || ''::text, ' NOT DEFERRABLE;');
       RETURN NULL;
     EXCEPTION WHEN OTHERS OR assert_failure THEN
@@ -8128,7 +8183,7 @@ BEGIN
   IF _clash AND NOT _stored AND "switchbackfn_leave_requests".may_replace() THEN
     _stored := NOT EXISTS (SELECT FROM "switchbackfn_leave_requests".try_items(_link, _items, true));
   END IF;
-  IF _clash AND NOT _stored THEN
+  IF _clash AND NOT _stored AND NOT "switchbackfn_leave_requests".many_clash() THEN
     PERFORM set_config('switchback.parking_1038803020', 'on', true);
     _stored := NOT EXISTS (SELECT FROM "switchbackfn_leave_requests".try_items(_link, _items, false));
     PERFORM set_config('switchback.parking_1038803020', '', true);
@@ -8519,17 +8574,21 @@ BEGIN
   RETURN true;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.store_in_parts() RETURNS void
+CREATE FUNCTION switchbackfn_leave_requests.store_in_parts(_lifts_keys boolean) RETURNS void
     LANGUAGE plpgsql
     AS $$
 DECLARE
   _keys "switchbackfn_leave_requests".key[];
   _adding_keys text;
   _ending_loan text;
+  _fills_newcomers boolean := EXISTS (SELECT FROM "switchbackmv_leave_requests".newcomers_due);
+  _waking text := "switchbackfn_leave_requests".hush_new_triggers();
 BEGIN
   SET CONSTRAINTS ALL IMMEDIATE;
-  IF EXISTS (SELECT FROM "switchbackmv_leave_requests".newcomers_due) THEN
+  IF _fills_newcomers AND _lifts_keys THEN
     _adding_keys := "switchbackfn_leave_requests".lift_newcomer_keys();
+  ELSIF _fills_newcomers THEN
+    PERFORM "switchbackfn_leave_requests".thin_newcomers();
   END IF;
   PERFORM "switchbackfn_leave_requests".park_added(ARRAY(SELECT "switchbackfn_leave_requests".without_dropped(added, ARRAY(TABLE "switchbackfn_leave_requests".dropped_origins)) FROM "switchbackfn_leave_requests".held_back));
   PERFORM "switchbackfn_leave_requests".put_due_added();
@@ -8547,10 +8606,10 @@ BEGIN
   PERFORM set_config('switchback.parking_1038803020', '', true), set_config('switchback.keys_being_put_1038803020', '{}', true);
   SET CONSTRAINTS ALL IMMEDIATE;
   EXECUTE _ending_loan;
-  IF _adding_keys IS NOT NULL THEN
-    PERFORM "switchbackfn_leave_requests".refill_newcomers();
-    EXECUTE _adding_keys;
+  IF _fills_newcomers THEN
+    PERFORM "switchbackfn_leave_requests".fill_newcomers(_adding_keys);
   END IF;
+  EXECUTE _waking;
   DELETE FROM "switchbackfn_leave_requests".held_back;
 END $$;
 
@@ -8679,6 +8738,7 @@ CREATE FUNCTION switchbackfn_leave_requests.store_newer(_link integer, _parcel s
 DECLARE
   _items "switchbackfn_leave_requests".item[];
   _undoing text;
+  _waking text;
 BEGIN
   _items := ARRAY(
     SELECT i FROM unnest("switchbackfn_leave_requests".unpack(_parcel)) i, LATERAL (SELECT (i.key).*) k
@@ -8703,6 +8763,9 @@ BEGIN
     IF "switchbackfn_leave_requests".owes() THEN
       PERFORM "switchbackfn_leave_requests".save_owed(ARRAY(SELECT key FROM unnest(_items)));
     END IF;
+    IF false AND EXISTS (SELECT FROM "switchbackmv_leave_requests".links WHERE link = _link AND reconciling) THEN
+      _waking := "switchbackfn_leave_requests".hush_new_triggers();
+    END IF;
     _undoing := CASE WHEN starts_with(_parcel.unfit, '+') THEN "switchbackfn_leave_requests".lend_values(_parcel) END;
     _doubt := "switchbackfn_leave_requests".store_items(_link, _items);
     IF _doubt IS NOT NULL THEN
@@ -8722,6 +8785,9 @@ BEGIN
               SELECT i FROM unnest(_items) i, LATERAL (SELECT (i.key).*) k WHERE EXISTS (
                 SELECT FROM "switchback_leave_requests".versions t
                   WHERE t."k1" = k.k1 AND t."k2" = k.k2 AND (t.epoch, t.counter) = (i.epoch, i.counter))) END);
+    IF _waking <> '' THEN
+      EXECUTE _waking;
+    END IF;
   END IF;
 END $$;
 
@@ -9261,7 +9327,7 @@ BEGIN
     WHERE l.link = _link AND l.reconciling AND NOT i.unfit
     RETURNING clash)
   SELECT count(*), count(*) FILTER (WHERE clash) INTO _kept, _clashing FROM kept;
-  IF _kept = 0 OR NOT "switchbackfn_leave_requests".lock_reconciling_links() OR (
+  IF _kept = 0 OR "switchbackfn_leave_requests".many_clash() OR NOT "switchbackfn_leave_requests".lock_reconciling_links() OR (
     SELECT count(*) > 20000 OR sum(octet_length(record)) > 16777216 OR count(added) > 0
     FROM (TABLE "switchbackfn_leave_requests".held_back LIMIT 20000 + 1) few)
   THEN
@@ -9801,7 +9867,7 @@ EXCEPTION WHEN lock_not_available THEN
   NULL;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.try_items(_link integer, _items switchbackfn_leave_requests.item[], _replace boolean, _is_half boolean DEFAULT false) RETURNS SETOF switchbackfn_leave_requests.rejection
+CREATE FUNCTION switchbackfn_leave_requests.try_items(_link integer, _items switchbackfn_leave_requests.item[], _replace boolean, _is_half boolean DEFAULT false, _many_clash boolean DEFAULT false) RETURNS SETOF switchbackfn_leave_requests.rejection
     LANGUAGE plpgsql
     AS $$
 #variable_conflict use_column
@@ -9811,6 +9877,7 @@ DECLARE
   _reason text;
   _units bigint[];
   _middle bigint;
+  _first_half "switchbackfn_leave_requests".rejection[];
   _context text;
   _constraint text;
 BEGIN
@@ -9832,14 +9899,18 @@ EXCEPTION WHEN OTHERS OR query_canceled OR assert_failure THEN
     RAISE;
   ELSIF (CASE WHEN NOT _is_half THEN "switchbackfn_leave_requests".drop_idle_keys() END) THEN
     RETURN QUERY SELECT * FROM "switchbackfn_leave_requests".try_items(_link, _items, _replace);
-  ELSIF cardinality(_units) = 1 THEN
-    RETURN NEXT ROW(_units[1], _reason, SQLERRM, "switchbackfn_leave_requests".is_clash(SQLSTATE, _constraint));
+  ELSIF cardinality(_units) = 1 OR _many_clash AND SQLSTATE IN ('23505', '23P01') THEN
+    RETURN QUERY SELECT unnest(_units), _reason, SQLERRM, "switchbackfn_leave_requests".is_clash(SQLSTATE, _constraint);
   ELSE
     _middle := _units[cardinality(_units) / 2];
+    _first_half := ARRAY(SELECT r FROM "switchbackfn_leave_requests".try_items(_link, ARRAY(SELECT i FROM unnest(_items) i
+      WHERE unit <= _middle), _replace, true, _many_clash) r);
+    IF false AND (SELECT count(*) FROM unnest(_first_half) WHERE clash) >= 16 THEN
+      _many_clash := "switchbackfn_leave_requests".may_replace();
+    END IF;
+    RETURN QUERY SELECT * FROM unnest(_first_half);
     RETURN QUERY SELECT * FROM "switchbackfn_leave_requests".try_items(_link, ARRAY(SELECT i FROM unnest(_items) i
-      WHERE unit <= _middle), _replace, true);
-    RETURN QUERY SELECT * FROM "switchbackfn_leave_requests".try_items(_link, ARRAY(SELECT i FROM unnest(_items) i
-      WHERE unit > _middle), _replace, true);
+      WHERE unit > _middle), _replace, true, _many_clash);
   END IF;
 END $$;
 
@@ -11015,6 +11086,14 @@ BEGIN
   END IF;
 END $$;
 
+CREATE FUNCTION switchbacksql_leave_requests.after_commits() RETURNS void
+    LANGUAGE plpgsql SECURITY DEFINER
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    AS $$
+BEGIN
+
+END $$;
+
 CREATE FUNCTION switchbacksql_leave_requests.await_carried(_xid bigint) RETURNS void
     LANGUAGE plpgsql SECURITY DEFINER
     SET search_path TO '$user', 'public', 'pg_temp'
@@ -11138,7 +11217,7 @@ BEGIN
     RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: this server is a standby';
   END IF;
   admission := "switchbackfn_leave_requests".standing_for_port() || jsonb_build_object(
-    'gate', _gate || '.gate', 'tells_copies', true,
+    'gate', _gate || '.gate', 'tells_copies', true, 'keeps_new_tables', false,
     'checks_every_commit', false OR current_setting('synchronous_standby_names') <> ''
                            OR current_setting('default_transaction_isolation') NOT LIKE 'read%committed');
   -- Names go as hex, since the session may have any encoding.
@@ -12173,6 +12252,12 @@ UNION ALL
    FROM pg_database
   WHERE (pg_database.datname = current_database());
 
+CREATE TABLE switchbackfn_leave_requests.seen_origins (
+    relation text NOT NULL,
+    name text NOT NULL,
+    origin text NOT NULL
+);
+
 CREATE TABLE switchbackmv_leave_requests.dropped (
     origin text NOT NULL
 );
@@ -12188,9 +12273,27 @@ CREATE VIEW switchbackfn_leave_requests.dropped_origins AS
          OFFSET 0) a
   ORDER BY a.attrelid, a.attnum)
 UNION (
-         SELECT dropped.origin AS concat_ws
-           FROM switchbackmv_leave_requests.dropped
-        EXCEPT
+        (
+                 SELECT dropped.origin AS concat_ws
+                   FROM switchbackmv_leave_requests.dropped
+                UNION
+                 SELECT seen_origins.origin AS concat_ws
+                   FROM switchbackfn_leave_requests.seen_origins
+                  WHERE ((seen_origins.relation, seen_origins.name) IN ( SELECT seen_origins_1.relation,
+                            seen_origins_1.name
+                           FROM switchbackfn_leave_requests.seen_origins seen_origins_1
+                          WHERE ((seen_origins_1.origin IN ( SELECT concat_ws(' '::text, 'new 0', a.attrelid, a.attnum) AS concat_ws
+                                   FROM switchback_leave_requests.state,
+                                    LATERAL unnest(state.tables) relation(relation),
+                                    LATERAL ( SELECT pg_attribute.attrelid,
+    pg_attribute.attnum
+   FROM pg_attribute
+  WHERE ((pg_attribute.attrelid = (to_regclass(relation.relation))::oid) AND pg_attribute.attisdropped)
+ OFFSET 0) a
+                                  ORDER BY a.attrelid, a.attnum)) OR ((to_regclass(seen_origins_1.relation) IS NOT NULL) AND (NOT (EXISTS ( SELECT
+                                   FROM pg_attribute
+                                  WHERE ((pg_attribute.attrelid = (to_regclass(seen_origins_1.relation))::oid) AND (((pg_attribute.attname)::text COLLATE "default") = seen_origins_1.name)))))))))
+        ) EXCEPT
          SELECT added_columns.origin AS concat_ws
            FROM switchbackfn_leave_requests.added_columns
 );
@@ -12444,6 +12547,10 @@ CREATE VIEW switchbackfn_leave_requests.summed_up AS
           WHERE redefined.unsettled))) AND (NOT (EXISTS ( SELECT
            FROM switchbackfn_leave_requests.hidden_dependencies
           WHERE (hidden_dependencies.purpose = 'mapping'::text))))) AS settled;
+
+CREATE TABLE switchbackfn_leave_requests.surveyed (
+    mark text NOT NULL
+);
 
 CREATE VIEW switchbackfn_leave_requests.triggers AS
  SELECT g.oid,
@@ -13273,11 +13380,17 @@ ALTER TABLE ONLY switchbackfn_leave_requests.loads_seen
 ALTER TABLE ONLY switchbackfn_leave_requests.paid
     ADD CONSTRAINT paid_pkey PRIMARY KEY (link);
 
+ALTER TABLE ONLY switchbackfn_leave_requests.seen_origins
+    ADD CONSTRAINT seen_origins_pkey PRIMARY KEY (relation, name, origin);
+
 ALTER TABLE ONLY switchbackfn_leave_requests.spelled
     ADD CONSTRAINT spelled_pkey PRIMARY KEY (relation, name);
 
 ALTER TABLE ONLY switchbackfn_leave_requests.steps
     ADD CONSTRAINT steps_pkey PRIMARY KEY (xid, step, k1, k2);
+
+ALTER TABLE ONLY switchbackfn_leave_requests.surveyed
+    ADD CONSTRAINT surveyed_pkey PRIMARY KEY (mark);
 
 ALTER TABLE ONLY switchbackfn_leave_requests.unfinished_keys
     ADD CONSTRAINT unfinished_keys_pkey PRIMARY KEY (since);

@@ -6742,6 +6742,14 @@ GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500 LOOP
   RETURN NULL;
 END $$;
 
+CREATE FUNCTION switchbacksql_employees.after_commits() RETURNS void
+    LANGUAGE plpgsql SECURITY DEFINER
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    AS $$
+BEGIN
+
+END $$;
+
 CREATE FUNCTION switchbacksql_employees.await_standbys() RETURNS void
     LANGUAGE plpgsql SECURITY DEFINER
     SET search_path TO 'pg_catalog', 'pg_temp'
@@ -6840,7 +6848,7 @@ BEGIN
     RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: this server is a standby';
   END IF;
   admission := "switchbackfn_employees".standing_for_port() || jsonb_build_object(
-    'gate', _gate || '.gate', 'tells_copies', true,
+    'gate', _gate || '.gate', 'tells_copies', true, 'keeps_new_tables', false,
     'checks_every_commit', false OR current_setting('synchronous_standby_names') <> ''
                            OR current_setting('default_transaction_isolation') NOT LIKE 'read%committed');
   -- Names go as hex, since the session may have any encoding.
@@ -7615,6 +7623,10 @@ CREATE VIEW switchbackfn_employees.summed_up AS
            FROM switchbackfn_employees.hidden_dependencies
           WHERE (hidden_dependencies.purpose = 'mapping'::text))))) AS settled;
 
+CREATE TABLE switchbackfn_employees.surveyed (
+    mark text NOT NULL
+);
+
 CREATE VIEW switchbackfn_employees.triggers AS
  SELECT g.oid,
     (g.xmin)::text AS changed_by,
@@ -7729,6 +7741,9 @@ ALTER TABLE ONLY switchbackfn_employees.postponed
 
 ALTER TABLE ONLY switchbackfn_employees.spelled
     ADD CONSTRAINT spelled_pkey PRIMARY KEY (relation, name);
+
+ALTER TABLE ONLY switchbackfn_employees.surveyed
+    ADD CONSTRAINT surveyed_pkey PRIMARY KEY (mark);
 
 CREATE UNIQUE INDEX cascade_stop_id_columns_idx ON switchbackfn_employees.cascade_stop USING btree (id) INCLUDE (columns);
 
