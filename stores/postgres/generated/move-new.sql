@@ -412,10 +412,7 @@ BEGIN
   IF NOT false THEN
     _targets := "switchbackfn_leave_requests".with_unreported(_past);
   ELSE
-    -- The last second's draws may have been told to nobody.
-    _targets := ARRAY(
-      SELECT known + least(1000::numeric * seqincrement, greatest(seqmax - greatest(known, 0), 0) / 256)::bigint
-      FROM unnest(ARRAY['public.leave_requests_id_seq']::text[], _past) WITH ORDINALITY s(name, known, n) JOIN pg_sequence ON seqrelid = name::regclass ORDER BY n);
+    _targets := "switchbackfn_leave_requests".with_untold(_past);
   END IF;
   FOR _name, _value IN
     SELECT name, target FROM unnest(ARRAY['public.leave_requests_id_seq']::text[], _past, _targets) s(name, known, target)
@@ -1846,17 +1843,19 @@ END $$;
 CREATE FUNCTION switchbackfn_leave_requests.end_readmit(_link integer, _epoch bigint, _given bigint[], _peer bigint[]) RETURNS void
     LANGUAGE plpgsql
     AS $$
+DECLARE
+  _is_old_in_doubt boolean := false AND (SELECT doubt AND readmit = _epoch AND reconciling FROM "switchbackmv_leave_requests".links WHERE link = _link);
 BEGIN
   PERFORM "switchbackfn_leave_requests".require_valid(_link);
   -- A disk may have a new sequence's bound, and not all that was drawn below it.
   INSERT INTO "switchbackmv_leave_requests".newcomers_due
   SELECT DISTINCT relation FROM "switchbackmv_leave_requests".newcomers
-  WHERE false AND (SELECT doubt AND readmit = _epoch AND reconciling FROM "switchbackmv_leave_requests".links WHERE link = _link)
-    AND columns = 'sequence' AND relation <> ALL (ARRAY['public.leave_requests_id_seq']::text[])
+  WHERE _is_old_in_doubt AND columns = 'sequence' AND relation <> ALL (ARRAY['public.leave_requests_id_seq']::text[])
   ON CONFLICT DO NOTHING;
   UPDATE "switchbackmv_leave_requests".links SET reconciling = false, doubt = false WHERE link = _link AND readmit = _epoch AND reconciling;
   IF FOUND THEN
     PERFORM "switchbackfn_leave_requests".advance_sequences(_given), "switchbackfn_leave_requests".note_sequences(_link, _peer), "switchbackfn_leave_requests".empty_slots(_link);
+    PERFORM "switchbackfn_leave_requests".skip_untold_after_recovery(_given) WHERE _is_old_in_doubt;
     IF EXISTS (SELECT FROM "switchbackmv_leave_requests".newcomers_due) THEN
       PERFORM "switchbackfn_leave_requests".refill_newcomers();
     END IF;
@@ -7993,6 +7992,19 @@ CREATE FUNCTION switchbackfn_leave_requests.show_enums() RETURNS void
     AS $$
 BEGIN  END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.skip_untold_after_recovery(_known bigint[]) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  PERFORM "switchbackfn_leave_requests".keep_ahead_of(ARRAY(
+    SELECT CASE WHEN name NOT IN (SELECT name FROM "switchbackmv_leave_requests".loans WHERE returned_at IS NULL) THEN target END
+    FROM unnest(ARRAY['public.leave_requests_id_seq']::text[], "switchbackfn_leave_requests".with_untold(_known)) s(name, target)))
+  WHERE pg_last_wal_replay_lsn() IS NOT NULL;
+EXCEPTION WHEN feature_not_supported OR insufficient_privilege THEN
+  -- A managed server may not say, and its link must open all the same.
+  NULL;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.skips_only_redundant_updates(_name text) RETURNS boolean
     LANGUAGE plpgsql
     AS $$
@@ -10459,6 +10471,15 @@ CREATE FUNCTION switchbackfn_leave_requests.with_unreported(_known bigint[]) RET
     AS $$
 BEGIN
   RETURN ARRAY(SELECT _known[n] + least(10000000, greatest(most - greatest(_known[n], 0), 0) / 256) FROM "switchbackfn_leave_requests".blocks() ORDER BY n);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.with_untold(_known bigint[]) RETURNS bigint[]
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RETURN ARRAY(
+    SELECT known + least(1000::numeric * seqincrement, greatest(seqmax - greatest(known, 0), 0) / 256)::bigint
+    FROM unnest(ARRAY['public.leave_requests_id_seq']::text[], _known) WITH ORDINALITY s(name, known, n) JOIN pg_sequence ON seqrelid = name::regclass ORDER BY n);
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.withdraw(_link integer) RETURNS switchbackfn_leave_requests.parcel

@@ -8,6 +8,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.ThrowingConsumer;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Where the application sets a sequence, it stays, whichever store serves. */
 class SetSequencesTest {
@@ -90,6 +92,33 @@ class SetSequencesTest {
                     Names.of(Fixtures.DATASET).template().fill("SELECT peer_sequences = '{10}' FROM ${move}.links"));
 
             assertThat(insert(rig.restore(before))).isGreaterThan(10);
+        }
+    }
+
+    @Test
+    void norIsOneThatNobodyHadHeardOfWhenTheOldServerWasRecovered() throws Throwable {
+        OwnServers.run(() -> assertUntoldValueIsSkipped(Database::crash));
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void norWhenAColdCopyTookItsPlace() throws Throwable {
+        assertUntoldValueIsSkipped(_ -> {});
+    }
+
+    private static void assertUntoldValueIsSkipped(ThrowingConsumer<Database> starting) throws Throwable {
+        try (MoveRig rig = dataset().start().fill()) {
+            Database.Backup before = rig.backUp(rig.old);
+            awaitTrue(
+                    rig,
+                    rig.next.getFirst(),
+                    Names.of(Fixtures.DATASET).template().fill("SELECT peer_sequences = '{9}' FROM ${move}.links"));
+            rig.stopAgent();
+            assertThat(rig.old.texts("SELECT nextval('jobs_id_seq')")).containsExactly("10");
+            before.restore();
+            starting.accept(rig.old);
+
+            assertThat(insert(rig.startAgent().readmit().awaitRoutes())).isBetween(11L, 1_100L);
         }
     }
 

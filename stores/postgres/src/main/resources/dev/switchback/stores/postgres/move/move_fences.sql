@@ -124,17 +124,19 @@ END $switchback$;
 
 -- _given is what the other store knows this one's sequences to have given out, which a restore may have taken back.
 CREATE FUNCTION ${code}.end_readmit(_link integer, _epoch bigint, _given bigint[], _peer bigint[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _is_old_in_doubt boolean := ${isOld} AND (SELECT doubt AND readmit = _epoch AND reconciling FROM ${move}.links WHERE link = _link);
 BEGIN
   PERFORM ${code}.require_valid(_link);
   -- A disk may have a new sequence's bound, and not all that was drawn below it.
   INSERT INTO ${move}.newcomers_due
   SELECT DISTINCT relation FROM ${move}.newcomers
-  WHERE ${isOld} AND (SELECT doubt AND readmit = _epoch AND reconciling FROM ${move}.links WHERE link = _link)
-    AND columns = 'sequence' AND relation <> ALL (${sequences})
+  WHERE _is_old_in_doubt AND columns = 'sequence' AND relation <> ALL (${sequences})
   ON CONFLICT DO NOTHING;
   UPDATE ${move}.links SET reconciling = false, doubt = false WHERE link = _link AND readmit = _epoch AND reconciling;
   IF FOUND THEN
     PERFORM ${code}.advance_sequences(_given), ${code}.note_sequences(_link, _peer), ${code}.empty_slots(_link);
+    PERFORM ${code}.skip_untold_after_recovery(_given) WHERE _is_old_in_doubt;
     IF EXISTS (SELECT FROM ${move}.newcomers_due) THEN
       PERFORM ${code}.refill_newcomers();
     END IF;

@@ -84,6 +84,27 @@ END $switchback$;
 CREATE VIEW ${code}.borrowed AS
 SELECT * FROM ${move}.loans WHERE returned_at IS NULL AND boot = (SELECT token FROM ${code}.running);
 
+-- In the old store. The last second's draws may have been told to nobody.
+CREATE FUNCTION ${code}.with_untold(_known bigint[]) RETURNS bigint[] LANGUAGE plpgsql AS $switchback$
+BEGIN
+  RETURN ARRAY(
+    SELECT known + least(1000::numeric * seqincrement, greatest(seqmax - greatest(known, 0), 0) / 256)::bigint
+    FROM unnest(${sequences}, _known) WITH ORDINALITY s(name, known, n) JOIN pg_sequence ON seqrelid = name::regclass ORDER BY n);
+END $switchback$;
+
+-- A standby or a base backup can lack those draws and still be as far as was told. Such a server has been through recovery, after
+-- which PostgreSQL skips values too. A clean restart skips none, and nothing is drawn here from a sequence that is on loan.
+CREATE FUNCTION ${code}.skip_untold_after_recovery(_known bigint[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  PERFORM ${code}.keep_ahead_of(ARRAY(
+    SELECT CASE WHEN name NOT IN (SELECT name FROM ${move}.loans WHERE returned_at IS NULL) THEN target END
+    FROM unnest(${sequences}, ${code}.with_untold(_known)) s(name, target)))
+  WHERE pg_last_wal_replay_lsn() IS NOT NULL;
+EXCEPTION WHEN feature_not_supported OR insufficient_privilege THEN
+  -- A managed server may not say, and its link must open all the same.
+  NULL;
+END $switchback$;
+
 -- For a store that may have been restored or made afresh.
 CREATE FUNCTION ${code}.advance_sequences(_past bigint[]) RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
@@ -95,10 +116,7 @@ BEGIN
   IF NOT ${isOld} THEN
     _targets := ${code}.with_unreported(_past);
   ELSE
-    -- The last second's draws may have been told to nobody.
-    _targets := ARRAY(
-      SELECT known + least(1000::numeric * seqincrement, greatest(seqmax - greatest(known, 0), 0) / 256)::bigint
-      FROM unnest(${sequences}, _past) WITH ORDINALITY s(name, known, n) JOIN pg_sequence ON seqrelid = name::regclass ORDER BY n);
+    _targets := ${code}.with_untold(_past);
   END IF;
   FOR _name, _value IN
     SELECT name, target FROM unnest(${sequences}, _past, _targets) s(name, known, target)
