@@ -56,6 +56,11 @@ final class RoutedEntry implements Entry {
     }
 
     @Override
+    public long lostCommits() {
+        return admission.gaps();
+    }
+
+    @Override
     public Mode mode() {
         return mirrored.isEmpty() ? Mode.ALONE : admission.old() ? Mode.OLD : Mode.NEW;
     }

@@ -33,6 +33,7 @@ final class Carried {
     private final HeldCursors cursors;
     private final Map<String, String> settings = new LinkedHashMap<>();
     private volatile @Nullable String anchor;
+    private boolean listens;
     private volatile boolean hasCursors;
     private int heldBytes;
     private long changes;
@@ -70,6 +71,10 @@ final class Carried {
             return HeldCursors.ANCHOR;
         }
         return anchor == null && (changesRead < changes || hasUnknownStatement) ? UNREAD : anchor;
+    }
+
+    boolean listens() {
+        return listens;
     }
 
     long heldBytes() {
@@ -173,6 +178,7 @@ final class Carried {
         settings.clear();
         heldBytes = 0;
         String found = clues.isUntraceable() ? "a setting whose name its SQL does not show" : null;
+        boolean hasChannels = false;
         for (List<@Nullable String> row : rows) {
             String name = String.valueOf(row.get(1));
             String value = String.valueOf(row.get(2));
@@ -188,10 +194,14 @@ final class Carried {
                     found = own.isPresent() ? found : "a prepared statement whose text the port cannot read";
                 }
                 case "cursor" -> held.add(new HeldCursor(name, value));
-                default -> found = name;
+                default -> {
+                    found = name;
+                    hasChannels |= name.equals("a LISTEN");
+                }
             }
         }
         anchor = found;
+        listens = hasChannels;
         hasCursors = !held.isEmpty();
         cursors.list(held);
         return listed;

@@ -36,6 +36,8 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Server
     /** Idle sessions follow a handoff at some moment within this, so that they leave the stores to the busy ones first. */
     private static final Duration FOLLOW_WITHIN = Duration.ofSeconds(1);
 
+    private static final Duration BETWEEN_LOOKS_FOR_LOST_COMMITS = Duration.ofSeconds(3);
+
     private final Channel client;
     private final ClientSessions sessions;
     private final Credentials credentials;
@@ -56,6 +58,11 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Server
 
     private volatile boolean loggedIn;
     private long routeChangesTaken;
+    /** As of its last entry, if that was into a new store before contract. */
+    private @Nullable Long lostCommits;
+
+    private boolean mayHaveMissedNotifications;
+    private boolean looksLater;
     private boolean readsLater;
     private boolean following;
     private boolean stopping;
@@ -186,9 +193,28 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Server
         if (server == null && anchor != null) {
             // A listener or a lock's holder would not otherwise learn that its server is gone.
             close(PortErrors.cannotFollow(anchor));
+        } else if (mayHaveMissedNotifications) {
+            close(PortErrors.MISSED_NOTIFICATIONS);
         } else if (server != null && carried.hasUnreadChange() && !readsLater && !carried.readUnlessTooSoon(server)) {
             readsLater = true;
             var _ = loop.after(Carried.READ_INTERVAL, () -> readsLater = false);
+        }
+        if (!closed && !looksLater && lostCommits != null && carried.listens()) {
+            looksLater = true;
+            var _ = loop.after(BETWEEN_LOOKS_FOR_LOST_COMMITS, this::lookForLostCommits);
+        }
+    }
+
+    /** One that is completed later has lost its NOTIFYs. An idle listener meets no gate, so it enters again to learn of that. */
+    private void lookForLostCommits() {
+        looksLater = false;
+        if (!closed
+                && isIdle()
+                && !conversation.transactions().block().isOpen()
+                && seat.server() != null
+                && !seat.isSearching()) {
+            conversation.pause();
+            seat.find(false, conversation::resume, _ -> conversation.resume());
         }
     }
 
@@ -198,6 +224,8 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Server
 
     @Override
     public void entered(Upstream server, Entry entry) {
+        mayHaveMissedNotifications |= carried.listens() && lostCommits != null && entry.lostCommits() > lostCommits;
+        lostCommits = entry.mode() == Entry.Mode.NEW ? entry.lostCommits() : null;
         programTypes.agreeWith(server, entry);
     }
 

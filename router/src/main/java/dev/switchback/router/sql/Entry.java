@@ -26,6 +26,9 @@ public interface Entry {
 
     Mode mode();
 
+    /** In {@link Mode#NEW}: how many commits the store has been given back after their holders had died. */
+    long lostCommits();
+
     /** It names a move's old store, which no longer has the authority. So whatever it can still write stays behind. */
     boolean isLeftBehind();
 

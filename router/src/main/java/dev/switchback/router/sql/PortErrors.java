@@ -58,6 +58,10 @@ final class PortErrors {
                 SqlState.NO_ACTIVE_SQL_TRANSACTION, verb + " AND CHAIN can only be used in transaction blocks");
     }
 
+    static final Diagnostic MISSED_NOTIFICATIONS = of(
+            SqlState.ADMIN_SHUTDOWN,
+            "the session listens, and a commit that was broken off has been completed without its notifications; connect again");
+
     static Diagnostic unknownOutcome(String why) {
         return of(
                 SqlState.TRANSACTION_RESOLUTION_UNKNOWN,

@@ -35,6 +35,34 @@ class HolderTest extends PortFixture {
         return store.texts("SELECT gid FROM pg_prepared_xacts WHERE database = current_database()");
     }
 
+    @Test
+    void aCommitThatIsCompletedWithoutItsNotificationsEndsThoseWhoListen() throws Exception {
+        try (RawClient listener = client();
+                RawClient other = client()) {
+            listener.ask("LISTEN news");
+            other.ask("SELECT 1");
+            await(() -> port.sessions().stream().anyMatch(session -> session.anchor() != null));
+
+            router.lostCommits++;
+            store.turn("NEW");
+
+            assertThat(listener.read()).isEqualTo("E:57P01 closed");
+            assertThat(other.ask("SELECT 1")).contains("D:1");
+        }
+    }
+
+    @Test
+    void aListenerHearsEverythingWhileNoCommitIsLost() throws Exception {
+        try (RawClient listener = client()) {
+            listener.ask("LISTEN news");
+            for (int before = router.entries.get(); router.entries.get() == before; ) {
+                store.execute("NOTIFY news");
+                assertThat(listener.readUntil('A')).doesNotContain("closed");
+            }
+            assertThat(listener.ask("SELECT pg_listening_channels()")).contains("D:news");
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void yesCommits(boolean prepares) throws Exception {

@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,8 @@ final class StandInRouter implements Databases, Database, Room, Roster {
     volatile boolean firesInTurns;
     final Map<Integer, Entry.Container> containers = new ConcurrentHashMap<>();
     volatile boolean leftBehind;
+    final AtomicInteger entries = new AtomicInteger();
+    volatile long lostCommits;
     volatile int parcelBytes;
     volatile String copiesReadSql;
     volatile String beforeCommitSql = "SELECT true";
@@ -107,6 +110,7 @@ final class StandInRouter implements Databases, Database, Room, Roster {
 
     @Override
     public Entry entered(Destination store, List<String> row) {
+        entries.incrementAndGet();
         return new StandInEntry(row.get(0), Entry.Mode.valueOf(row.get(1)));
     }
 
@@ -145,10 +149,16 @@ final class StandInRouter implements Databases, Database, Room, Roster {
     private final class StandInEntry implements Entry {
         private final String gate;
         private final Mode mode;
+        private final long lostBefore = lostCommits;
 
         StandInEntry(String gate, Mode mode) {
             this.gate = gate;
             this.mode = mode;
+        }
+
+        @Override
+        public long lostCommits() {
+            return lostBefore;
         }
 
         @Override
