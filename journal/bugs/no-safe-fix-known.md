@@ -40,3 +40,27 @@ in the first history goes on in the second too, and forgets the rollback. Two va
 Telling both survivors is worse, since B and C could then part from A with no operator. Forbidding `recover` without A would close the hole, but leave no way on once A is lost.
 
 So the choice stays with the operator, who knows whether C is dead: `controllers recover`, or C on an empty folder, ends the stall.
+
+## The losses that have a test
+Each is expected to fail, in `LastCopyLostTest` unless another class is named.
+
+| Test | Why no fix keeps the other promises |
+|---|---|
+| `aDirectWriteOutlastsTheOldDisk` | PostgreSQL replies as it commits, and runs no code of ours between. A trigger that sent the row first would show a write that may still roll back. So such writes are refused by default, and `allow` is the choice of one copy. |
+| `aDirectWriteOnADiskFromBeforeTheMoveStands`, `soDoesOneInADatabaseThatIsPutBack` | The disk is byte for byte one that rightly took that write, and direct SQL asks no other machine. Two acknowledged writes then claim one record, so one must give way. It is saved and named. |
+| `aRestoreOfBothStoresIsNoticed` | Both disks and the log are those of a history with two plain restarts and no write. Only a third record of each write could tell, and the controllers are not on the data path. |
+| `aWriteBeforeTheCatchUpHasTwoCopies` | The test uses a suspension, which is what `start` makes of a detach. Writes could wait for the catch-up, but that reads every version, so `start` would stop the application. Sending them ahead of it would let a restore bring a write back without those that it was made from. |
+| `soDoesOneBeforeADetach` | A detach never waits, and must work with the new store dead. |
+| `aLoadIntoAClosedNewStoreReachesTheOldOne` | After the close the old store serves and may have written the same record, so only an operator can choose. `verify` lists it. A check constraint could refuse such a load where a trigger cannot, but misses a `DELETE`, and adding it would lock out readers at the close. That was not built. |
+| `WayBackTest.whereBothLayoutsWereLoadedARollbackShowsBothLoads` | With the triggers off, no row's earlier value is kept. Layouts that hold 1 and 5 may have had either. A row's `xmin` does not tell which was loaded, since a dump or a mirrored write of another column changes it too. |
+| `DetachWitnessTest.itDoesNotVouchPastAWriteBetweenTwoGlances` | An agent cannot tell a dead server from one that refuses it and goes on. Only a write that waited for the agent without limit would be exact, and a detach may not wait. With no witness every such disk stays closed, also when it lacks nothing. |
+| `aRollbackTakesTheNewStoresSettingsAlong` | No trigger fires for a role or a database, so the change cannot be refused. Carrying it would alter the old server for its other databases, needs rights that our role lacks, and would bring along the very setting that a rollback may be meant to escape. Waiting for it would bar the way back. The next `cutover` names it. |
+| `anEarlierDiskUndoesNoLoadThatTheCopyHasYetToReach` | The change had no second copy, so the most that can be done is to keep the disk closed. See below. |
+
+### Holding every earlier disk while the copy is unfinished
+This was built, as one more condition in `Arbiter.compareContent`. Nothing on such a disk or in the new store tells whether it lacks such a change, so all of them are held.
+`UnfencedWritesTest.aWriteAheadOfTheCopyStands` and `MoveRestoreTest.aRecordThatTheCopyHasYetToReachIsNotTakenForDeleted` then timed out on disks that lacked no such change. A store must catch up unaided, and the only way past the hold is a detach, which gives up what the new store does have. So it was taken out.
+
+### Half of a transaction after a restore
+A test restored the old store and one of two new shards, after two transactions that each wrote both. The first came back whole, since the other shard still had its riders. So that case has no test that fails.
+Between two datasets riders would be possible, but each has its own epochs, amendments and readmit. That was not built, and the rig moves only one dataset.

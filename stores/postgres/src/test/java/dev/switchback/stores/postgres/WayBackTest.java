@@ -213,7 +213,36 @@ class WayBackTest {
     }
 
     @Test
-    void soDoesItAfterARestoreFromADump() throws Exception {
+    void aLoadThatComesWhileTheRollbackWaitsForItsLockIsCarried() throws Exception {
+        rig.migrate(rig.draft(SPLIT));
+        try (Connection loader = rig.database.connectOwner()) {
+            Database.execute(loader, "BEGIN; UPDATE totals SET total = total");
+            CompletableFuture<?> rollback = CompletableFuture.runAsync(rig::rollBack);
+            while (!rollback.isDone()
+                    && rig.database
+                            .texts("SELECT pid FROM pg_locks JOIN pg_database d ON d.oid = database"
+                                    + " WHERE NOT granted AND datname = current_database()")
+                            .isEmpty()) {
+                Thread.sleep(5);
+            }
+            Database.execute(loader, load("totals", "total = 5") + "COMMIT");
+            rollback.exceptionally(_ -> null).join();
+        }
+        assertThat(rig.upgrade().database.texts("SELECT total FROM orders")).containsOnly("5");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void whereBothLayoutsWereLoadedARollbackShowsBothLoads() throws SQLException {
+        rig.migrate(rig.draft(SPLIT))
+                .database
+                .alter(load("totals", "total = 5 WHERE id = 1") + load("orders", "total = 6 WHERE id = 11"));
+
+        assertThat(rig.rollBack().database.texts("SELECT total FROM orders")).contains("5", "6");
+    }
+
+    @Test
+    void aRemovalCarriesALoadAfterARestoreFromADump() throws Exception {
         rig.migrate(rig.draft(SPLIT)).database.alter(load("totals", "total = 5"));
         rig.database.dumpFor("").restore();
 

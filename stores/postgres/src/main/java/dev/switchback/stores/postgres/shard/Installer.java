@@ -120,7 +120,7 @@ public final class Installer {
         }
         Installed from = installed;
         if (isOfThisMigration(installed) && expansion != null && isRollingBack(installed)) {
-            wayBack.carryRows(installed, dataset, attempt);
+            fences.guardBy(wayBack.carryRows(installed, dataset, attempt));
         }
         if (expansion == null) {
             new UnvalidatedKeys(datasetShard).validate(installed);

@@ -21,6 +21,7 @@ final class OrderedFences {
     private final LockAttempt attempt;
     private final ShardOrders orders;
     private final SqlTemplate template;
+    private String guard = "";
 
     OrderedFences(DatasetShard datasetShard, DatasetOrders dataset, LockAttempt attempt) {
         this.datasetShard = datasetShard;
@@ -45,7 +46,14 @@ final class OrderedFences {
         }
     }
 
+    /** The next {@link #raise} runs this once it has the fences' lock. */
+    void guardBy(String statement) {
+        guard = "\n" + statement + "\n";
+    }
+
     void raise(Installed installed, String then) {
+        String last = guard + then;
+        guard = "";
         datasetShard.stepFrom(installed, List.of(), LockMode.WRITERS, session -> {
             LockAttempt locks = installed.admitted() ? attempt : attempt.insisting();
             String restamp = installed.admitted()
@@ -55,7 +63,7 @@ final class OrderedFences {
                             admission(Keys.installed(session, datasetShard.names(), datasetShard.slicing())
                                     .template()));
             session.commit(
-                    "SET LOCAL lock_timeout = " + locks.patience().toMillis() + ";" + restamp + statement() + then);
+                    "SET LOCAL lock_timeout = " + locks.patience().toMillis() + ";" + restamp + statement() + last);
         });
     }
 

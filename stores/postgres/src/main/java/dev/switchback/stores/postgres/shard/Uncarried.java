@@ -44,6 +44,12 @@ record Uncarried(Session session, Names names) {
         return session.texts(names.template().render("shard/way_back#lost_names"));
     }
 
+    /** It changes whenever one of our triggers is turned off or on. */
+    String triggerVersions() {
+        return session.texts(names.template().render("shard/way_back#trigger_versions"))
+                .getFirst();
+    }
+
     /** What has become of the rows that went past our triggers. */
     enum Rows {
         NONE,

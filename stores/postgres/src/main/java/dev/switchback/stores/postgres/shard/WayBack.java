@@ -19,6 +19,7 @@ import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Refusals;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -93,8 +94,25 @@ public record WayBack(DatasetShard datasetShard, Function<DatasetOrders, Inspect
     /**
      * Before the slices are handed back, or their reads would go back too. A layout that someone has broken cannot be read, and
      * must not bar the way out of it.
+     *
+     * @return a statement for the transaction that hands them back, which fails if another load has begun by then
      */
-    void carryRows(Installed installed, DatasetOrders orders, LockAttempt attempt) {
+    String carryRows(Installed installed, DatasetOrders orders, LockAttempt attempt) {
+        String before = ask(Uncarried::triggerVersions);
+        carryLoads(installed, orders, attempt);
+        String after = ask(Uncarried::triggerVersions);
+        if (!after.equals(before)) {
+            // A repair may have armed them itself, so what it leaves is asked about once more.
+            carryLoads(installed, orders, attempt);
+        }
+        SqlTemplate template = datasetShard.names().template();
+        return template.with("seen", Sql.literal(after))
+                .with("triggerVersions", template.render("shard/way_back#trigger_versions"))
+                .with("openLoads", template.render("shard/way_back#open_loads"))
+                .render("shard/way_back#require_no_late_load");
+    }
+
+    private void carryLoads(Installed installed, DatasetOrders orders, LockAttempt attempt) {
         try (Session session = datasetShard.server().brief()) {
             OpenLoads.requireNone(session, datasetShard.names());
         }

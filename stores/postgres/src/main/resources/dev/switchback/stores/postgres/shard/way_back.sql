@@ -111,6 +111,22 @@ BEGIN
   END IF;
 END
 
+-- name: trigger_versions
+SELECT md5(ARRAY(SELECT concat(oid, ' ', xmin) FROM pg_trigger
+                 WHERE tgfoid IN (SELECT oid FROM pg_proc WHERE pronamespace = to_regnamespace(${codeName})) ORDER BY oid)::text)
+
+-- name: require_no_late_load
+-- In this order, and in a snapshot each, since one may commit in between.
+DO $switchback$ BEGIN
+  PERFORM FROM (${openLoads}) o;
+  IF NOT FOUND THEN
+    PERFORM WHERE (${triggerVersions}) <> ${seen};
+  END IF;
+  IF FOUND THEN
+    RAISE SQLSTATE 'SB503' USING MESSAGE = 'a load with our triggers off has just begun';
+  END IF;
+END $switchback$;
+
 -- name: open_loads
 -- The transactions that have changed our triggers. No mark shows that until they commit, and they pass no fence.
 SELECT DISTINCT coalesce(l.pid, 0) AS pid, l.virtualtransaction AS transaction,
