@@ -347,6 +347,14 @@ class GateTest {
     }
 
     @Test
+    void whatEachTransactionCallsIsNeverCompiled() throws SQLException {
+        try (Rig rig = new Rig(SCHEMA, PEOPLE).adopt()) {
+            assertThat(rig.database.texts("SELECT proname FROM pg_proc WHERE 'jit=off' = ANY (proconfig)"))
+                    .contains("enter", "unsettled", "before_commit");
+        }
+    }
+
+    @Test
     void aSnapshotFromBeforeARewriteCannotCommit() throws SQLException {
         try (Rig rig = new Rig(SCHEMA, PEOPLE).adopt();
                 PortSession port = new PortSession(rig.database, "main")) {

@@ -94,7 +94,7 @@ END $switchback$;
 -- A table that was rewritten after the transaction's snapshot has looked empty to it.
 -- Gives the transaction's id if it has written, for `doubt`.
 CREATE OR REPLACE FUNCTION ${sql}.before_commit() RETURNS text
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $switchback$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $switchback$
 DECLARE
   _writer text := pg_current_xact_id_if_assigned();
 BEGIN
