@@ -6761,6 +6761,7 @@ END $$;
 CREATE FUNCTION switchbacksql_employees.before_commit() RETURNS text
     LANGUAGE plpgsql SECURITY DEFINER
     SET search_path TO 'pg_catalog', 'pg_temp'
+    SET jit TO 'off'
     AS $$
 DECLARE
   _writer text := pg_current_xact_id_if_assigned();
