@@ -88,7 +88,8 @@ record Annexes(
         if (!remadeSince(amended).isEmpty()) {
             datasetShard.stepFrom(installed, installed.tables(), DatasetShard.LockMode.EVERYONE, session -> {
                 SqlTemplate template = datasetShard.names().template();
-                if (session.isTrue(template.fill("SELECT EXISTS (TABLE ${code}.given_keys)"))) {
+                if (session.hasRelation(template.fill("${code}.given_keys"))
+                        && session.isTrue(template.fill("SELECT EXISTS (TABLE ${code}.given_keys)"))) {
                     session.commit(datasetShard.lock(installed.tables(), DatasetShard.LockMode.EVERYONE, attempt) + "\n"
                             + template.render("move/move_keys#before_amending"));
                 }

@@ -99,13 +99,14 @@ BEGIN
   END IF;
 END $switchback$;
 
--- For an agent's look: what no commit on the port could do, or would have heard of. A larger table would hold up the port's SQL unasked.
+-- For an agent's look: what no commit on the port could do, or would have heard of. More at once would hold up the port's SQL unasked.
 CREATE FUNCTION ${code}.tend_newcomers(_may_have_any boolean) RETURNS void LANGUAGE plpgsql ${pinned} SET lock_timeout = '100ms' AS $switchback$
 DECLARE
   _most_bytes CONSTANT integer := 1024 * 1024;
   _table regclass;
   _state record;
   _changed boolean;
+  _read_bytes numeric := 0;
 BEGIN
   IF NOT (_may_have_any OR EXISTS (SELECT FROM ${code}.newcomers_read)) OR NOT EXISTS (SELECT FROM ${code}.valid_fences WHERE authority) THEN
     RETURN;
@@ -113,9 +114,11 @@ BEGIN
   PERFORM pg_advisory_xact_lock_shared(${structureLock}), pg_advisory_xact_lock_shared(${fenceLock});
   DELETE FROM ${code}.newcomers_read WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = id);
   _changed := FOUND;
-  FOR _table IN SELECT ${code}.new_tables() LOOP
+  FOR _table IN SELECT t FROM ${code}.new_tables() t ORDER BY random() LOOP
+    EXIT WHEN _read_bytes >= _most_bytes;
     BEGIN
-      SELECT f.has_trigger, r.awaits_trigger, f.bytes <= _most_bytes AND f.form IS DISTINCT FROM r.form AND NOT row_security_active(_table) AS is_due
+      SELECT f.has_trigger, r.awaits_trigger, f.bytes,
+             f.bytes <= _most_bytes AND f.form IS DISTINCT FROM r.form AND NOT row_security_active(_table) AS is_due
       INTO _state FROM ${code}.newcomer_form(_table) f LEFT JOIN ${code}.newcomers_read r ON r.id = _table;
       IF _state.awaits_trigger OR _state.is_due AND _state.has_trigger THEN
         EXECUTE format('LOCK %s IN SHARE ROW EXCLUSIVE MODE', _table);
@@ -125,6 +128,7 @@ BEGIN
         PERFORM ${code}.read_newcomer(_table, false);
       END IF;
       _changed := _changed OR _state.is_due;
+      _read_bytes := _read_bytes + CASE WHEN _state.is_due THEN _state.bytes ELSE 0 END;
     -- One table's trouble, such as an event trigger's refusal, must not fail the look.
     EXCEPTION WHEN OTHERS THEN
       NULL;
