@@ -15,6 +15,7 @@ Such a key comes with an annex, which lists it in `remadeKeys`. So does one that
 
 ## What failed on the way
 The first plan kept the drop, and compared its amendment's number with the key's. But giving the keys at cutover would have replaced the note of that drop, and the next amendment would then have dropped a live key.
+It first counted a key that had been changed by hand in both stores after cutover, and so refused that. `MissedAmendmentsTest` showed it.
 
 ## Test
 `GroupAmendTest.aForeignKeyThatIsAddedAgainUnderItsNameIsCarried`.

@@ -139,7 +139,10 @@ final class AnnexPlanner {
         }));
     }
 
-    /** The planned keys that have changed under their names, or come back after an amendment dropped them. Validating one is no change. */
+    /**
+     * The planned keys that have changed under their names, or come back after an amendment dropped them. Validating one is no change,
+     * and one that the new store has been given by hand needs no carrying.
+     */
     private List<Rule> remadeKeys(Origin origin, List<LateKey> planned) {
         List<Redefinition> earlier = Alteration.of(request.earlier()).redefinitions();
         List<FactKey> changed = inOldStore(session -> {
@@ -157,10 +160,20 @@ final class AnnexPlanner {
                     .map(Changes.Redefined::key)
                     .toList();
         });
+        List<FactKey> givenByHand = changed.isEmpty()
+                ? List.of()
+                : inspector.onShard(
+                        move.store(),
+                        0,
+                        (session, _) -> new Changes(session, names)
+                                .definitions().stream()
+                                        .filter(each -> each.now() != null)
+                                        .map(Changes.Redefined::key)
+                                        .toList());
         return origin.cargo().atContract().stream()
                 .filter(rule -> rule.kind() == Attachment.Kind.FOREIGN_KEY && !rule.partitioned())
                 .map(AnnexPlanner::asRule)
-                .filter(rule -> changed.contains(rule.key()))
+                .filter(rule -> changed.contains(rule.key()) && !givenByHand.contains(rule.key()))
                 .filter(rule -> planned.stream().anyMatch(each -> each.is(rule.relation(), rule.name())))
                 .toList();
     }
