@@ -29,3 +29,12 @@ Writes wait for both layouts in a rebuild, so our guess is that the copies begin
 
 ## What failed on the way
 A first try shared its five cores with a test suite and its second OpenSearch. The index was suspended again and again, and the rebuild was not verified in eight minutes. The other two contracted, and all 446,281 requests passed the check.
+
+## A later look at the outage
+One more run had the split and the rebuild alone, on five cores that other fleets also used, with a thread dump of an agent and a look at one shard's sessions every 12 s. It failed 23,045 requests in about a minute after the starts, and then none in the handoffs.
+It showed the same collapse during its warm-up, with no migration at all. So the migrations only bring the load, and the guess about the copy's streams does not explain the reads.
+
+In the outage the shard had at most one statement running, and the agent's lanes were idle or waiting for OpenSearch. The agent's one event loop was busy in both dumps that fell in it, once reading a JSON body. So calls were coming by HTTP, and not on the channel.
+Read from the code, the circle is this. A starved loop misses a ping of 300 ms, so the router doubts the channel and falls back on HTTP, which costs the loop more. Reads that time out are sent again. The router's `Gate` sheds only a queue that is being served, and here nearly nothing is served in time. It ended by itself both times.
+
+No fix was tried: the machine could not give a steady run to judge one by. The first things to try are a `Gate` that counts calls which time out, and keeping a doubted channel when HTTP is just as silent.
