@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param layout outside a move there is none
  * @param givesAlibis it has the functions for {@link StoreCalls#alibis}
- * @param tellsCopies it has the function for {@link StoreCalls#copiesRead}
+ * @param hasNeighbours another dataset has been in a move there. Null if it lacks the function for {@link StoreCalls#copiesRead}.
  * @param keepsNewTables it is a moving group's old store, and has the function for {@link StoreCalls#afterCommits}
  * @param containers the form of each array or composite among the user's types. Null if it has no {@link StoreCalls#toldTypes} either.
  * @param gaps counts the lost commits that a new store has rolled forward
@@ -25,7 +25,7 @@ record GateEntry(
         @Nullable LayoutId layout,
         boolean old,
         boolean givesAlibis,
-        boolean tellsCopies,
+        @Nullable Boolean hasNeighbours,
         boolean keepsNewTables,
         boolean firesInTurns,
         @Nullable Map<Long, String> containers,
@@ -45,7 +45,7 @@ record GateEntry(
                 layout,
                 old,
                 givesAlibis,
-                tellsCopies,
+                hasNeighbours,
                 keepsNewTables,
                 firesInTurns,
                 null,

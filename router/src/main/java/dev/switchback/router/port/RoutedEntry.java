@@ -28,6 +28,11 @@ final class RoutedEntry implements Entry {
     private final boolean keepsToldTypes;
     private final Map<Integer, Container> containers;
 
+    /** Until the store says otherwise. A copy can outlast its move, so the routes alone cannot tell. */
+    private boolean mayMeetCopies;
+
+    private long movesEnded;
+
     /** @param mirrored those of the session's links that have another store */
     RoutedEntry(
             String dataset,
@@ -53,6 +58,8 @@ final class RoutedEntry implements Entry {
         this.beforeCommitSql = calls.beforeCommit();
         this.sealSql = calls.seal(admission.gaps());
         this.pass = pass;
+        this.mayMeetCopies = Boolean.TRUE.equals(admission.hasNeighbours());
+        this.movesEnded = shared.neighbours().movesEnded();
     }
 
     @Override
@@ -159,12 +166,20 @@ final class RoutedEntry implements Entry {
     @Override
     public @Nullable String copiesReadSql() {
         List<String> others = shared.neighbours().of(dataset, server);
-        return others.isEmpty() || !admission.tellsCopies() ? null : new StoreCalls(dataset).copiesRead(others);
+        long ended = shared.neighbours().movesEnded();
+        mayMeetCopies |= ended != movesEnded;
+        movesEnded = ended;
+        return (mayMeetCopies || !others.isEmpty()) && admission.hasNeighbours() != null
+                ? new StoreCalls(dataset).copiesRead(others)
+                : null;
     }
 
     @Override
     public CompletableFuture<Boolean> vouchForCopies(String read) {
-        return vouchFor(Json.read(read, Neighbours.Read.class).links());
+        Map<String, List<GateEntry.LinkState>> links =
+                Json.read(read, Neighbours.Read.class).links();
+        mayMeetCopies = !links.isEmpty();
+        return vouchFor(links);
     }
 
     private CompletableFuture<Boolean> vouchFor(Map<String, List<GateEntry.LinkState>> linksByDataset) {

@@ -27,7 +27,9 @@ record StoreCalls(String dataset) {
     }
 
     String copiesRead(List<String> datasets) {
-        return "SELECT " + function("copies_read(ARRAY['" + String.join("', '", datasets) + "'])");
+        return "SELECT "
+                + function("copies_read('{"
+                        + datasets.stream().map(name -> '"' + name + '"').collect(Collectors.joining(",")) + "}')");
     }
 
     String toldTypes() {

@@ -13,6 +13,7 @@ import dev.switchback.protocol.spec.Placement;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.protocol.spec.StoreSpec;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
@@ -28,6 +29,7 @@ final class FakeCluster implements PortFleet {
     final Deque<Call> calls = new ArrayDeque<>();
     List<List<Route>> links = List.of(servedBy(OLD), servedBy(OLD));
     Slicing slicing = slicing(1).towards(slicing(2));
+    final List<Runnable> watchers = new ArrayList<>();
     boolean abandoned;
     Epoch epoch = new Epoch(5);
 
@@ -80,7 +82,9 @@ final class FakeCluster implements PortFleet {
     }
 
     @Override
-    public void watch(Runnable routesChanged) {}
+    public void watch(Runnable routesChanged) {
+        watchers.add(routesChanged);
+    }
 
     @Override
     public CompletableFuture<DataReply> settle(SettleRequest request) {

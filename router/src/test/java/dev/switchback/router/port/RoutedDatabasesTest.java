@@ -103,6 +103,22 @@ class RoutedDatabasesTest {
     }
 
     @Test
+    void aSessionAsksAboutOtherCopiesUntilItsStoreKnowsOfNoneAndAgainWhenAMoveEnds() {
+        cluster.watchers.forEach(Runnable::run);
+        Entry entry = enter("orders.0of2", true, true);
+        assertThat(entry.copiesReadSql()).contains("copies_read('{}')");
+        entry.vouchForCopies("{\"links\": {\"left\": []}}").join();
+        assertThat(entry.copiesReadSql()).isNotNull();
+        entry.vouchForCopies("{\"links\": {}}").join();
+        assertThat(entry.copiesReadSql()).isNull();
+
+        cluster.slicing = FakeCluster.slicing(2);
+        cluster.watchers.forEach(Runnable::run);
+
+        assertThat(entry.copiesReadSql()).isNotNull();
+    }
+
+    @Test
     void readersShareOnlyCallsThatBeginAfterTheyAsk() {
         Entry entry = enter("orders.0of2", true, true);
         List<CompletableFuture<?>> waits = IntStream.range(0, 10)

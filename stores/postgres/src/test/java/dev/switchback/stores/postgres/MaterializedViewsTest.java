@@ -16,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** While a whole database moves, a REFRESH in one store is repeated in the other. */
 class MaterializedViewsTest {
@@ -114,6 +115,20 @@ class MaterializedViewsTest {
         rig.restore(before);
 
         assertThat(rig.old.texts(ALL)).containsExactly("3 6 1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {100, 1L << 39})
+    void oneThatARestartKeptFromBeingCountedIsRepeatedAtAnyEpoch(long epoch) throws SQLException {
+        Rig.served(rig.wrapped("INSERT INTO team DEFAULT VALUES"));
+        rig.stopAgent();
+        rig.old.alter(REFRESH);
+        rig.forgetTheOldRun();
+        rig.startAgent().useEpochsPast(epoch);
+
+        rig.readmit().awaitRoutes().cutOver();
+
+        assertThat(next.texts(ALL)).containsExactly("2 4 1");
     }
 
     @ParameterizedTest

@@ -100,16 +100,63 @@ class MergingMoveTest {
 
             rig.startAgent().rollBack();
 
+            String nothingRead = "{\"links\": {\"" + Fixtures.DATASET + "\": []}}";
             assertThat(guest.run("BEGIN; ANALYZE people; LOCK people").call(copiesRead))
-                    .isEqualTo("{\"links\": {}}");
+                    .isEqualTo(nothingRead);
             for (String read : List.of(
                     "TABLE people",
+                    "DECLARE rows CURSOR WITH HOLD FOR TABLE people",
                     "SAVEPOINT a; TABLE people; ROLLBACK TO a",
                     "SELECT * FROM people WHERE ctid = '(0,1)'")) {
                 assertThatThrownBy(() -> guest.run(read).call(copiesRead), read)
                         .hasFieldOrPropertyWithValue("SQLState", "SB421");
-                assertThat(guest.run("ROLLBACK").run("BEGIN").call(copiesRead)).isEqualTo("{\"links\": {}}");
+                assertThat(guest.run("ROLLBACK").run("BEGIN").call(copiesRead)).isEqualTo(nothingRead);
             }
+        }
+    }
+
+    @Test
+    void itChangesNothingOfWhatHasMovedAndAnythingElse() throws SQLException {
+        cutOver("");
+        try (PortSession guest = new PortSession(next.connectOwner(), "next", Fixtures.DATASET)) {
+            String copiesRead = "copies_read('{" + Fixtures.DATASET + "}')";
+            assertThat(guest.run("BEGIN; CREATE SCHEMA own; CREATE TABLE own.notes ()")
+                            .call(copiesRead))
+                    .contains("[]");
+            assertThatThrownBy(() -> guest.run("ALTER TABLE people ALTER mail TYPE text USING upper(mail)")
+                            .call(copiesRead))
+                    .hasFieldOrPropertyWithValue("SQLState", "0A000");
+        }
+    }
+
+    @Test
+    void itReadsARestartedOldStoreOnlyOnceThatIsReadmitted() throws SQLException {
+        rig = new MoveRig(
+                "CREATE TABLE people (id integer PRIMARY KEY)", Json.MAPPER.readTree("{\"people\": [\"id\"]}"));
+        rig.start().fill().forgetTheOldRun();
+        String copiesRead = "copies_read('{" + Fixtures.DATASET + "}')";
+        try (PortSession guest = new PortSession(rig.old, "main")) {
+            assertThatThrownBy(() -> guest.run("BEGIN; TABLE people").call(copiesRead))
+                    .hasFieldOrPropertyWithValue("SQLState", "SB421");
+            guest.run("ROLLBACK");
+
+            rig.readmit().awaitRoutes();
+
+            assertThat(guest.run("BEGIN; TABLE people").call(copiesRead)).isEqualTo("{\"links\": {}}");
+        }
+    }
+
+    @Test
+    void aStoreKnowsOfCopiesThatTheRoutesDoNotName() throws SQLException {
+        cutOver("");
+        try (PortSession session = new PortSession(next, "next")) {
+            assertThat(session.enter().get("has_neighbours").asBoolean()).isFalse();
+            next.alter("""
+                    CREATE SCHEMA switchbacksql_left; GRANT USAGE ON SCHEMA switchbacksql_left TO PUBLIC;
+                    CREATE FUNCTION switchbacksql_left.links_read() RETURNS jsonb RETURN '[]'::jsonb""");
+
+            assertThat(session.enter().get("has_neighbours").asBoolean()).isTrue();
+            assertThat(session.call("copies_read('{}')")).isEqualTo("{\"links\": {\"left\": []}}");
         }
     }
 

@@ -90,6 +90,7 @@ final class MoveRig implements AutoCloseable {
     private String afterDesigning = "";
     private LayoutId authority;
     private Epoch epoch = Epoch.NONE;
+    private Epoch era = Epoch.NONE;
     private Epoch shapedAt = Epoch.NONE;
     private List<String> boots;
     private boolean readmit;
@@ -350,6 +351,11 @@ final class MoveRig implements AutoCloseable {
                                 && side(true).journal().end(last).equals(Optional.of(mark.inOld()))
                                 && side(false).journal().end(last).equals(Optional.of(mark.inNew()))));
         return this;
+    }
+
+    /** From the next step on, as a dataset has them that was adopted after the controllers' recovery. */
+    void useEpochsPast(long least) {
+        era = new Epoch(least);
     }
 
     /** What a crash of the old server does to it, short of losing anything. */
@@ -787,7 +793,7 @@ final class MoveRig implements AutoCloseable {
 
     private Epoch nextEpoch() {
         Epoch least = amendment == null ? null : amendment.leastEpoch();
-        return (least != null && least.isAfter(epoch) ? least : epoch).next();
+        return (least != null && least.isAfter(epoch) ? least : epoch).max(era).next();
     }
 
     private MoveRig raise() {

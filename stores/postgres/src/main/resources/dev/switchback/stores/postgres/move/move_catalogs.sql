@@ -104,16 +104,22 @@ BEGIN
     LIMIT 1);
 END $switchback$;
 
-CREATE FUNCTION ${code}.require_two_copies() RETURNS void LANGUAGE plpgsql AS $switchback$
+-- Of what moves.
+CREATE FUNCTION ${code}.changed_part() RETURNS text LANGUAGE plpgsql AS $switchback$
 DECLARE
-  _changed text := ${code}.written_catalog();
+  _changed text;
 BEGIN
-  IF _changed IS NULL AND EXISTS (SELECT FROM ${code}.touched(${code}.catalogs(true))) THEN
+  IF EXISTS (SELECT FROM ${code}.touched(${code}.catalogs(true))) THEN
     _changed := ${code}.altered_relation();
     IF _changed IS NULL AND NOT ${code}.facts_are_known() THEN
       _changed := coalesce(${code}.changed_definition(), ${code}.bypassed_table());
     END IF;
   END IF;
+  RETURN _changed;
+END $switchback$;
+
+CREATE FUNCTION ${code}.require_two_copies(_changed text) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
   IF (CASE WHEN _changed IS NOT NULL THEN EXISTS (SELECT FROM ${code}.valid_fences WHERE NOT alone) END) THEN
     RAISE feature_not_supported USING
       MESSAGE = 'switchback: from cutover until contract the schema may not change, since a rollback would lose that',

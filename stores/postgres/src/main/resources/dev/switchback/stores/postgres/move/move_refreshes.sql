@@ -15,11 +15,14 @@ SET writer = excluded.writer, of_old = r.of_old + ${isOld}::integer, of_new = r.
 
 -- name: functions
 -- For a server's new run. A refresh that it has yet to count may be the application's last one, or a restore's, which read an
--- earlier disk's rows. So each store is made to be behind the other.
+-- earlier disk's rows. So each store is made to be behind the other. A dataset that is adopted after a recovery has epochs
+-- too large to shift whole, but they differ only in their low bits.
 CREATE FUNCTION ${code}.doubt_refreshes(_epoch bigint) RETURNS void LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _beyond bigint := (_epoch % (1::bigint << 39)) << 24;
 BEGIN
   INSERT INTO ${move}.refreshes
-  SELECT name, v.writer, CASE WHEN ${isOld} THEN _epoch << 24 ELSE -1 END, CASE WHEN ${isOld} THEN -1 ELSE _epoch << 24 END
+  SELECT name, v.writer, CASE WHEN ${isOld} THEN _beyond ELSE -1 END, CASE WHEN ${isOld} THEN -1 ELSE _beyond END
   FROM (${views}) v LEFT JOIN ${move}.refreshes r USING (name) WHERE coalesce(r.writer <> v.writer, ${isOld})
   ON CONFLICT (name) DO UPDATE SET writer = excluded.writer, of_old = excluded.of_old, of_new = excluded.of_new;
 END $switchback$;

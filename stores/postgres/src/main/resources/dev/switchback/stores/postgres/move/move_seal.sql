@@ -268,7 +268,7 @@ BEGIN
   IF current_setting('transaction_isolation') NOT LIKE 'read%committed' THEN
     PERFORM ${code}.require_no_rewrite(tables, true) FROM ${state}.state;
   END IF;
-  PERFORM ${code}.require_two_copies();
+  PERFORM ${code}.require_two_copies(coalesce(${code}.written_catalog(), ${code}.changed_part()));
   SELECT * INTO link, run, xid, stamps, prepare_as, parcel FROM ${code}.seal(_gaps, NULL);
 END $switchback$;
 
@@ -283,7 +283,7 @@ BEGIN
   IF ${code}.has_written() THEN
     RAISE SQLSTATE 'SB002' USING MESSAGE = 'switchback: the transaction must be sealed';
   END IF;
-  PERFORM ${code}.require_two_copies(), ${code}.require_current(_gaps);
+  PERFORM ${code}.require_two_copies(coalesce(${code}.written_catalog(), ${code}.changed_part())), ${code}.require_current(_gaps);
 END $switchback$;
 
 -- Goes ahead of a statement that reads. One snapshot cannot come to show more, and a writer may hold a row that the

@@ -61,6 +61,14 @@ EXCEPTION WHEN OTHERS THEN
   END IF;
 END $switchback$;
 
+-- The other datasets that have been in a move here. Any role could make such a schema, so only our own role's count.
+CREATE OR REPLACE FUNCTION ${sql}.neighbours() RETURNS SETOF text
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $switchback$
+  SELECT substr(nspname, length('switchbacksql_') + 1) FROM pg_proc JOIN pg_namespace n ON n.oid = pronamespace
+  WHERE proname = 'links_read' AND starts_with(nspname, 'switchbacksql_')
+    AND nspowner = (SELECT nspowner FROM pg_namespace own WHERE own.oid = to_regnamespace(${sqlName}) AND own.oid <> n.oid)
+$switchback$;
+
 -- The gate is read first, so the rest is no older than its name.
 CREATE OR REPLACE FUNCTION ${sql}.enter(store text, shard integer, OUT admission text, OUT type_names text)
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $switchback$
@@ -74,7 +82,7 @@ BEGIN
     RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: this server is a standby';
   END IF;
   admission := ${code}.standing_for_port() || jsonb_build_object(
-    'gate', _gate || '.gate', 'tells_copies', true, 'keeps_new_tables', ${isOldOfGroup},
+    'gate', _gate || '.gate', 'has_neighbours', EXISTS (SELECT FROM ${sql}.neighbours()), 'keeps_new_tables', ${isOldOfGroup},
     'checks_every_commit', ${isOldOfGroup} OR current_setting('synchronous_standby_names') <> ''
                            OR current_setting('default_transaction_isolation') NOT LIKE 'read%committed');
   -- Names go as hex, since the session may have any encoding.
@@ -130,7 +138,7 @@ BEGIN
               THEN pg_stat_force_next_flush() IS NOT NULL ELSE false END;
 END $switchback$;
 
--- Of these other datasets, which are moving here, those that the transaction has used, each with what its links_read gives.
+-- What links_read gives for each neighbour, and for these datasets, which the routes show moving here.
 CREATE OR REPLACE FUNCTION ${sql}.copies_read(datasets text[]) RETURNS text
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $switchback$
 DECLARE
@@ -139,15 +147,20 @@ DECLARE
   _links jsonb;
   _read jsonb := '{}';
 BEGIN
-  FOREACH _dataset IN ARRAY datasets LOOP
+  FOR _dataset IN SELECT unnest(datasets) UNION SELECT ${sql}.neighbours() LOOP
     _function := to_regproc(format('%I.links_read', 'switchbacksql_' || _dataset));
     CONTINUE WHEN _function IS NULL;
-    EXECUTE format('SELECT %s()', _function) INTO _links;
-    _read := _read || jsonb_build_object(_dataset, _links);
+    BEGIN
+      EXECUTE format('SELECT %s()', _function) INTO _links;
+      _read := _read || jsonb_build_object(_dataset, _links);
+    EXCEPTION WHEN undefined_table OR undefined_function OR invalid_schema_name THEN
+      NULL; -- That move's copy is being dropped.
+    END;
   END LOOP;
   RETURN jsonb_build_object('links', jsonb_strip_nulls(_read));
 END $switchback$;
-GRANT EXECUTE ON FUNCTION ${sql}.enter, ${sql}.before_commit, ${sql}.after_commits, ${sql}.unsettled, ${sql}.copies_read TO PUBLIC;
+GRANT EXECUTE ON FUNCTION ${sql}.enter, ${sql}.before_commit, ${sql}.after_commits, ${sql}.unsettled, ${sql}.neighbours,
+  ${sql}.copies_read TO PUBLIC;
 
 -- Has the port settle the ticket after the commit. No setting of the client's hides an INFO.
 CREATE FUNCTION ${code}.tell_port(_ticket json) RETURNS void LANGUAGE plpgsql AS $switchback$
