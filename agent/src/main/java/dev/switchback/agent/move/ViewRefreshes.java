@@ -119,10 +119,12 @@ final class ViewRefreshes {
         }
         Map<String, Age> inOld = ends.old().side().materializedViews().orElseThrow().ages().stream()
                 .collect(Collectors.toMap(Age::name, Function.identity()));
+        // A later view may read one that has stayed behind, and would be noted as current with its earlier rows.
+        boolean newFollows = followers.contains(ends.next());
         for (Age ofNew : inNew) {
             Age ofOld = inOld.getOrDefault(ofNew.name(), ofNew);
-            if (followers.contains(ends.next()) && ofNew.isBehind(ofOld)) {
-                catchUp(ends.next(), ofOld, haveAllRecords);
+            if (newFollows && ofNew.isBehind(ofOld)) {
+                newFollows = catchUp(ends.next(), ofOld, haveAllRecords);
             }
             if (followers.contains(ends.old()) && ofOld.isBehind(ofNew)) {
                 catchUp(ends.old(), ofNew, haveAllRecords);
@@ -130,8 +132,8 @@ final class ViewRefreshes {
         }
     }
 
-    private void catchUp(End end, Age other, boolean hasAllRecords) {
+    private boolean catchUp(End end, Age other, boolean hasAllRecords) {
         ends.settle();
-        end.side().materializedViews().orElseThrow().catchUpWith(other, hasAllRecords);
+        return end.side().materializedViews().orElseThrow().catchUpWith(other, hasAllRecords);
     }
 }

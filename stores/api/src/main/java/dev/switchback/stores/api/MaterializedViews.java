@@ -22,8 +22,9 @@ public interface MaterializedViews {
      * lack records.
      *
      * @param hasAllRecords its readmit has sent them, and is about to end
+     * @return false if the view has to stay behind until the store's records are right
      */
-    void catchUpWith(Age other, boolean hasAllRecords);
+    boolean catchUpWith(Age other, boolean hasAllRecords);
 
     Optional<Blocker> fault();
 

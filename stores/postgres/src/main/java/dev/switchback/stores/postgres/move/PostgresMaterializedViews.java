@@ -27,7 +27,7 @@ record PostgresMaterializedViews(DatasetShard datasetShard, boolean isOld) imple
     }
 
     @Override
-    public void catchUpWith(Age other, boolean hasAllRecords) {
+    public boolean catchUpWith(Age other, boolean hasAllRecords) {
         try (Session session = datasetShard.server().background()) {
             session.begin("").texts(query("lock"), other.name()).forEach(session::execute);
             if (!session.isTrue(query("has_all_records"), hasAllRecords)) {
@@ -35,12 +35,13 @@ record PostgresMaterializedViews(DatasetShard datasetShard, boolean isOld) imple
             }
             if (!isOld && !hasAllRecords && session.isTrue(query("is_unfit_mirror"))) {
                 // It stays behind until its records are right, and the store declines any cutover until then.
-                return;
+                return false;
             }
             session.records(query("ages"), Age.class).stream()
                     .filter(own -> own.name().equals(other.name()) && own.isBehind(other))
                     .forEach(own -> repeat(session, own, other));
             session.commit("");
+            return true;
         }
     }
 
