@@ -241,7 +241,7 @@ CREATE DOMAIN switchbacksql_leave_requests.latch AS boolean
 
 CREATE FUNCTION switchback_leave_requests.is_at_home(token text) RETURNS boolean
     LANGUAGE sql STABLE
-    AS $$SELECT '"switchback_leave_requests".boot'::pg_catalog.regclass::pg_catalog.oid OPERATOR(pg_catalog.=) 17166::pg_catalog.oid AND token OPERATOR(pg_catalog.<>) '' AND pg_catalog.starts_with(pg_catalog.pg_relation_filepath('"switchback_leave_requests".boot'), 'base/13573/')$$;
+    AS $$SELECT '"switchback_leave_requests".boot'::pg_catalog.regclass::pg_catalog.oid OPERATOR(pg_catalog.=) 17167::pg_catalog.oid AND token OPERATOR(pg_catalog.<>) '' AND pg_catalog.starts_with(pg_catalog.pg_relation_filepath('"switchback_leave_requests".boot'), 'base/13573/')$$;
 
 CREATE FUNCTION switchback_leave_requests.leave_home() RETURNS trigger
     LANGUAGE plpgsql SECURITY DEFINER
@@ -1001,6 +1001,21 @@ BEGIN
     LIMIT 1);
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.changed_part() RETURNS text
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _changed text;
+BEGIN
+  IF EXISTS (SELECT FROM "switchbackfn_leave_requests".touched("switchbackfn_leave_requests".catalogs(true))) THEN
+    _changed := "switchbackfn_leave_requests".altered_relation();
+    IF _changed IS NULL AND NOT "switchbackfn_leave_requests".facts_are_known() THEN
+      _changed := coalesce("switchbackfn_leave_requests".changed_definition(), "switchbackfn_leave_requests".bypassed_table());
+    END IF;
+  END IF;
+  RETURN _changed;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.chunk_end(_link integer, _after switchbackfn_leave_requests.key, _upto switchbackfn_leave_requests.key, _size integer) RETURNS switchbackfn_leave_requests.key
     LANGUAGE plpgsql STABLE
     AS $$
@@ -1698,9 +1713,11 @@ END $$;
 CREATE FUNCTION switchbackfn_leave_requests.doubt_refreshes(_epoch bigint) RETURNS void
     LANGUAGE plpgsql
     AS $$
+DECLARE
+  _beyond bigint := (_epoch % (1::bigint << 39)) << 24;
 BEGIN
   INSERT INTO "switchbackmv_leave_requests".refreshes
-  SELECT name, v.writer, CASE WHEN false THEN _epoch << 24 ELSE -1 END, CASE WHEN false THEN -1 ELSE _epoch << 24 END
+  SELECT name, v.writer, CASE WHEN false THEN _beyond ELSE -1 END, CASE WHEN false THEN -1 ELSE _beyond END
   FROM (SELECT format('%s.%I', relnamespace::regnamespace, relname) AS name, oid AS id, xmin::text AS writer, relispopulated
 FROM pg_class WHERE relkind = 'm') v LEFT JOIN "switchbackmv_leave_requests".refreshes r USING (name) WHERE coalesce(r.writer <> v.writer, false)
   ON CONFLICT (name) DO UPDATE SET writer = excluded.writer, of_old = excluded.of_old, of_new = excluded.of_new;
@@ -2428,6 +2445,23 @@ CREATE FUNCTION switchbackfn_leave_requests.has_partitioned_root(k switchbackfn_
 BEGIN
   PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" WHERE false) locked LIMIT 0;
   RETURN (SELECT true FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) IS NOT NULL;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.has_read_tables() RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _relations oid[] := "switchbackfn_leave_requests".relations_of((SELECT ARRAY['public.leave_requests']::text[]::regclass[])::regclass[]);
+BEGIN
+  RETURN EXISTS (SELECT FROM unnest(_relations) id WHERE pg_stat_get_xact_numscans(id) + pg_stat_get_xact_tuples_fetched(id) > 0)
+      OR EXISTS (
+        SELECT FROM pg_lock_status()
+        WHERE pid = pg_backend_pid() AND locktype = 'relation' AND mode <> 'SIReadLock' AND relation = ANY (_relations)
+          AND NOT EXISTS (SELECT FROM pg_index WHERE indexrelid = relation)
+        GROUP BY relation
+        HAVING NOT current_setting('track_counts')::boolean
+            OR pg_stat_get_xact_blocks_fetched(relation) > 0 AND bool_and(mode IN ('AccessShareLock', 'RowShareLock'))
+            OR EXISTS (SELECT FROM pg_cursor() WHERE is_holdable AND creation_time >= now()));
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.has_record(k switchbackfn_leave_requests.key) RETURNS boolean
@@ -4273,6 +4307,21 @@ BEGIN
   RETURN NOT EXISTS (
     SELECT FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
     WHERE p.oid >= 16384 AND CASE WHEN nspname !~ '^switchback[a-z]*_' THEN prosrc ~* '[[:<:]]xm(in|ax)[[:>:]]' END);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.may_lack_writes() RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _is_whole boolean;
+BEGIN
+  SELECT bool_and(boot IS NOT DISTINCT FROM run AND (authority OR false AND NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".links WHERE doubt)))
+  INTO _is_whole
+  FROM "switchbackmv_leave_requests".fences,
+       coalesce((SELECT token FROM "switchback_leave_requests".boot WHERE started_at = pg_postmaster_start_time() AND "switchback_leave_requests".is_at_home(token)), '') run;
+  RAISE no_data_found;
+EXCEPTION WHEN no_data_found THEN
+  RETURN _is_whole IS NOT TRUE;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.may_replace() RETURNS boolean
@@ -7170,18 +7219,10 @@ BEGIN
   END LOOP;
 END $_$;
 
-CREATE FUNCTION switchbackfn_leave_requests.require_two_copies() RETURNS void
+CREATE FUNCTION switchbackfn_leave_requests.require_two_copies(_changed text) RETURNS void
     LANGUAGE plpgsql
     AS $$
-DECLARE
-  _changed text := "switchbackfn_leave_requests".written_catalog();
 BEGIN
-  IF _changed IS NULL AND EXISTS (SELECT FROM "switchbackfn_leave_requests".touched("switchbackfn_leave_requests".catalogs(true))) THEN
-    _changed := "switchbackfn_leave_requests".altered_relation();
-    IF _changed IS NULL AND NOT "switchbackfn_leave_requests".facts_are_known() THEN
-      _changed := coalesce("switchbackfn_leave_requests".changed_definition(), "switchbackfn_leave_requests".bypassed_table());
-    END IF;
-  END IF;
   IF (CASE WHEN _changed IS NOT NULL THEN EXISTS (SELECT FROM "switchbackfn_leave_requests".valid_fences WHERE NOT alone) END) THEN
     RAISE feature_not_supported USING
       MESSAGE = 'switchback: from cutover until contract the schema may not change, since a rollback would lose that',
@@ -11206,11 +11247,15 @@ DECLARE
   _links jsonb;
   _read jsonb := '{}';
 BEGIN
-  FOREACH _dataset IN ARRAY datasets LOOP
+  FOR _dataset IN SELECT unnest(datasets) UNION SELECT "switchbacksql_leave_requests".neighbours() LOOP
     _function := to_regproc(format('%I.links_read', 'switchbacksql_' || _dataset));
     CONTINUE WHEN _function IS NULL;
-    EXECUTE format('SELECT %s()', _function) INTO _links;
-    _read := _read || jsonb_build_object(_dataset, _links);
+    BEGIN
+      EXECUTE format('SELECT %s()', _function) INTO _links;
+      _read := _read || jsonb_build_object(_dataset, _links);
+    EXCEPTION WHEN undefined_table OR undefined_function OR invalid_schema_name THEN
+      NULL; -- That move's copy is being dropped.
+    END;
   END LOOP;
   RETURN jsonb_build_object('links', jsonb_strip_nulls(_read));
 END $$;
@@ -11239,7 +11284,7 @@ BEGIN
     RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: this server is a standby';
   END IF;
   admission := "switchbackfn_leave_requests".standing_for_port() || jsonb_build_object(
-    'gate', _gate || '.gate', 'tells_copies', true, 'keeps_new_tables', false,
+    'gate', _gate || '.gate', 'has_neighbours', EXISTS (SELECT FROM "switchbacksql_leave_requests".neighbours()), 'keeps_new_tables', false,
     'checks_every_commit', false OR current_setting('synchronous_standby_names') <> ''
                            OR current_setting('default_transaction_isolation') NOT LIKE 'read%committed');
   -- Names go as hex, since the session may have any encoding.
@@ -11301,36 +11346,30 @@ CREATE FUNCTION switchbacksql_leave_requests.links_read() RETURNS jsonb
     SET xmloption TO 'content'
     SET lc_monetary TO 'C'
     AS $$
-DECLARE
-  _run text;
-  _relations oid[];
 BEGIN
-  IF false OR to_regnamespace('"switchbackmv_leave_requests"') IS NULL THEN
+  IF to_regnamespace('"switchbackmv_leave_requests"') IS NULL THEN
+    RETURN NULL;
+  END IF;
+  IF false AND NOT "switchbackfn_leave_requests".may_lack_writes() THEN
     RETURN NULL;
   END IF;
   -- Or this transaction's reads would count against the next one.
   PERFORM pg_stat_force_next_flush();
-  _relations := "switchbackfn_leave_requests".relations_of((SELECT ARRAY['public.leave_requests']::text[]::regclass[])::regclass[]);
-  -- The counts outlast a savepoint, as its locks do not. A read by ctid counts only blocks, as ANALYZE does under its own lock.
-  IF NOT EXISTS (SELECT FROM unnest(_relations) id WHERE pg_stat_get_xact_numscans(id) + pg_stat_get_xact_tuples_fetched(id) > 0)
-     AND NOT EXISTS (
-       SELECT FROM pg_lock_status()
-       WHERE pid = pg_backend_pid() AND locktype = 'relation' AND mode <> 'SIReadLock' AND relation = ANY (_relations)
-         AND NOT EXISTS (SELECT FROM pg_index WHERE indexrelid = relation)
-       GROUP BY relation
-       HAVING NOT current_setting('track_counts')::boolean
-           OR pg_stat_get_xact_blocks_fetched(relation) > 0 AND bool_and(mode IN ('AccessShareLock', 'RowShareLock')))
-  THEN
-    RETURN NULL;
+  IF NOT false AND pg_current_xact_id_if_assigned() IS NOT NULL THEN
+    PERFORM "switchbackfn_leave_requests".require_two_copies("switchbackfn_leave_requests".changed_part());
   END IF;
-  _run := (SELECT token FROM "switchback_leave_requests".boot WHERE started_at = pg_postmaster_start_time() AND "switchback_leave_requests".is_at_home(token));
-  IF (SELECT bool_and((authority AND boot = _run) IS TRUE) FROM "switchbackmv_leave_requests".fences) IS NOT TRUE THEN
+  IF NOT "switchbackfn_leave_requests".has_read_tables() THEN
+    RETURN '[]';
+  ELSIF false THEN
+    RAISE SQLSTATE 'SB421' USING
+      MESSAGE = format('switchback: the server has restarted, and %s, whose tables the transaction has used, waits for its readmit', 'leave_requests');
+  ELSIF "switchbackfn_leave_requests".may_lack_writes() THEN
     RAISE SQLSTATE 'SB421' USING
       MESSAGE = format('switchback: this store is not the authority for %s, whose tables the transaction has used', 'leave_requests'),
       HINT = format('Use them on a connection to the database %s, or cut that dataset over too.', 'leave_requests');
   END IF;
   PERFORM "switchbackfn_leave_requests".require_no_orphan(link) FROM "switchbackmv_leave_requests".links;
-  RETURN (SELECT jsonb_agg(l) FROM (
+  RETURN (SELECT coalesce(jsonb_agg(l), '[]') FROM (
     SELECT link, true AS open, false AS alone, array_agg(epoch ORDER BY bucket) AS epochs
     FROM "switchbackmv_leave_requests".fences WHERE NOT alone GROUP BY link) l);
 END $$;
@@ -11360,7 +11399,7 @@ BEGIN
   IF "switchbackfn_leave_requests".has_written() THEN
     RAISE SQLSTATE 'SB002' USING MESSAGE = 'switchback: the transaction must be sealed';
   END IF;
-  PERFORM "switchbackfn_leave_requests".require_two_copies(), "switchbackfn_leave_requests".require_current(_gaps);
+  PERFORM "switchbackfn_leave_requests".require_two_copies(coalesce("switchbackfn_leave_requests".written_catalog(), "switchbackfn_leave_requests".changed_part())), "switchbackfn_leave_requests".require_current(_gaps);
 END $$;
 
 CREATE FUNCTION switchbacksql_leave_requests.may_have_effect(_sql text) RETURNS boolean
@@ -11499,6 +11538,15 @@ BEGIN
     SELECT FROM unnest(_relations) id WHERE id = ANY (_locked) OR pg_stat_get_xact_numscans(id) > 0);
 END $$;
 
+CREATE FUNCTION switchbacksql_leave_requests.neighbours() RETURNS SETOF text
+    LANGUAGE sql STABLE
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    AS $$
+  SELECT substr(nspname, length('switchbacksql_') + 1) FROM pg_proc JOIN pg_namespace n ON n.oid = pronamespace
+  WHERE proname = 'links_read' AND starts_with(nspname, 'switchbacksql_')
+    AND nspowner = (SELECT nspowner FROM pg_namespace own WHERE own.oid = to_regnamespace('"switchbacksql_leave_requests"') AND own.oid <> n.oid)
+$$;
+
 CREATE FUNCTION switchbacksql_leave_requests.outwait_orphans(_links integer[]) RETURNS void
     LANGUAGE plpgsql SECURITY DEFINER
     SET search_path TO 'pg_catalog', 'pg_temp'
@@ -11555,7 +11603,7 @@ BEGIN
   IF current_setting('transaction_isolation') NOT LIKE 'read%committed' THEN
     PERFORM "switchbackfn_leave_requests".require_no_rewrite(tables, true) FROM "switchback_leave_requests".state;
   END IF;
-  PERFORM "switchbackfn_leave_requests".require_two_copies();
+  PERFORM "switchbackfn_leave_requests".require_two_copies(coalesce("switchbackfn_leave_requests".written_catalog(), "switchbackfn_leave_requests".changed_part()));
   SELECT * INTO link, run, xid, stamps, prepare_as, parcel FROM "switchbackfn_leave_requests".seal(_gaps, NULL);
 END $$;
 

@@ -6816,11 +6816,15 @@ DECLARE
   _links jsonb;
   _read jsonb := '{}';
 BEGIN
-  FOREACH _dataset IN ARRAY datasets LOOP
+  FOR _dataset IN SELECT unnest(datasets) UNION SELECT "switchbacksql_employees".neighbours() LOOP
     _function := to_regproc(format('%I.links_read', 'switchbacksql_' || _dataset));
     CONTINUE WHEN _function IS NULL;
-    EXECUTE format('SELECT %s()', _function) INTO _links;
-    _read := _read || jsonb_build_object(_dataset, _links);
+    BEGIN
+      EXECUTE format('SELECT %s()', _function) INTO _links;
+      _read := _read || jsonb_build_object(_dataset, _links);
+    EXCEPTION WHEN undefined_table OR undefined_function OR invalid_schema_name THEN
+      NULL; -- That move's copy is being dropped.
+    END;
   END LOOP;
   RETURN jsonb_build_object('links', jsonb_strip_nulls(_read));
 END $$;
@@ -6849,7 +6853,7 @@ BEGIN
     RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: this server is a standby';
   END IF;
   admission := "switchbackfn_employees".standing_for_port() || jsonb_build_object(
-    'gate', _gate || '.gate', 'tells_copies', true, 'keeps_new_tables', false,
+    'gate', _gate || '.gate', 'has_neighbours', EXISTS (SELECT FROM "switchbacksql_employees".neighbours()), 'keeps_new_tables', false,
     'checks_every_commit', false OR current_setting('synchronous_standby_names') <> ''
                            OR current_setting('default_transaction_isolation') NOT LIKE 'read%committed');
   -- Names go as hex, since the session may have any encoding.
@@ -6864,6 +6868,15 @@ BEGIN
     AND NOT EXISTS (SELECT FROM pg_type e JOIN pg_class c ON c.oid = e.typrelid
                     WHERE e.oid = coalesce(nullif(t.typelem, 0), t.oid) AND c.relkind <> 'c');
 END $_$;
+
+CREATE FUNCTION switchbacksql_employees.neighbours() RETURNS SETOF text
+    LANGUAGE sql STABLE
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    AS $$
+  SELECT substr(nspname, length('switchbacksql_') + 1) FROM pg_proc JOIN pg_namespace n ON n.oid = pronamespace
+  WHERE proname = 'links_read' AND starts_with(nspname, 'switchbacksql_')
+    AND nspowner = (SELECT nspowner FROM pg_namespace own WHERE own.oid = to_regnamespace('"switchbacksql_employees"') AND own.oid <> n.oid)
+$$;
 
 CREATE FUNCTION switchbacksql_employees.told_types(known text) RETURNS text
     LANGUAGE plpgsql SECURITY DEFINER
