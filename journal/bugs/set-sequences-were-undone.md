@@ -23,3 +23,12 @@ Three small queries a second for each link with a sequence. After cutover each l
 
 ## Test
 `SetSequencesTest`.
+
+## Left
+Both have an expected failure in `SetSequencesTest`. These cures were weighed on paper, and none was built.
+
+| Bug | Cure | Why not |
+|---|---|---|
+| A shard of several restarts high | A low `START` in the shard's own turn | `TRUNCATE` empties one shard. The ids from before the move are still on the others, so it would give those out again. In a canary the old store draws there too. |
+| A restart undoes `setval` | Keep a low value after a restart | The disk may be from before a rollback, since which the old store has given those values out. |
+| A canary undoes it | Pass it to the old store | Both stores would then draw the same values. |

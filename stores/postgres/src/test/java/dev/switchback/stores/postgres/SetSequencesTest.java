@@ -68,6 +68,32 @@ class SetSequencesTest {
     }
 
     @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aNewShardOfSeveralRestartsAtALowId() throws SQLException {
+        try (MoveRig rig = dataset()) {
+            rig.old.alter("COMMENT ON SEQUENCE jobs_id_seq IS 'switchback: any shard will do'");
+            rig.start(Json.MAPPER.createObjectNode(), 2, null).fill().cutOver().stopAgent();
+            rig.next.getFirst().alter("ALTER SEQUENCE jobs_id_seq RESTART");
+
+            assertThat(rig.next.getFirst().texts("SELECT nextval('jobs_id_seq') <= 2"))
+                    .containsExactly("t");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aValueThatIsSetOutlastsARestartOfTheNewStore() throws SQLException {
+        try (MoveRig rig = dataset().start().fill().cutOver()) {
+            insert(rig);
+            Database next = rig.next.getFirst();
+            next.alter("SELECT setval('jobs_id_seq', 50)");
+
+            assertThat(rig.restore(rig.backUp(next)).next.getFirst().texts("SELECT nextval('jobs_id_seq')"))
+                    .containsExactly("51");
+        }
+    }
+
+    @Test
     void aListOfTablesGoesOnWithNoGapUnlessATableThatStaysDrawsToo() throws SQLException {
         String shared =
                 "CREATE SEQUENCE no; ALTER TABLE jobs ADD no bigint DEFAULT nextval('no'); CREATE TABLE stays (no int8 DEFAULT nextval('no'))";
