@@ -10,6 +10,7 @@ import static dev.switchback.core.Scenario.codes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.core.decision.Input;
+import dev.switchback.core.decision.Outcome;
 import dev.switchback.core.decision.Views;
 import dev.switchback.core.query.Progress;
 import dev.switchback.core.state.State;
@@ -33,6 +34,7 @@ import dev.switchback.protocol.spec.StoreSpec;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An index's first layout, its names, its reports and its release. */
 class IndexesTest {
@@ -298,5 +300,16 @@ class IndexesTest {
                         MigrationStatus::busy)
                 .containsExactly(800L, 200L, 6L, true);
         assertThat(status.waiting()).singleElement().asString().contains("p99 24 ms");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aDatasetCanMoveWhileItsIndexIsRebuilt() {
+        Scenario rules = IndexScenario.verified()
+                .rules
+                .run(new Command.DefineStore(new StoreSpec("other", List.of("postgresql://d/db"))));
+
+        assertThat(rules.send(rules.request(Scenario.start("move", "other", Scenario.WINDOW))))
+                .isInstanceOf(Outcome.Accepted.class);
     }
 }

@@ -15,6 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** An event trigger that forbids DROP does not close the way back. */
@@ -111,6 +112,20 @@ class ForbiddenDropTest {
 
             allow(rig.database);
             rig.mirror();
+            assertThatThrownBy(() -> rig.database.alter("ALTER TABLE boxes DROP size CASCADE"))
+                    .hasMessageContaining("wait_until_the_migration_ends");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aRestoredDumpRefusesACascadeAtOnce() throws Exception {
+        try (Rig rig = new Rig(BOXES, TABLES).adopt()) {
+            rig.migrate(Fixtures.plan(Json.MAPPER.readTree(SPLIT)))
+                    .database
+                    .dumpFor("")
+                    .restore();
+
             assertThatThrownBy(() -> rig.database.alter("ALTER TABLE boxes DROP size CASCADE"))
                     .hasMessageContaining("wait_until_the_migration_ends");
         }

@@ -78,6 +78,47 @@ class MoveShortfallsTest {
         }
     }
 
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aLostCommitFailsNoWriterOfOtherRows() throws SQLException {
+        try (MoveRig rig = listed().start().fill().cutOver()) {
+            rig.stopAgent();
+            try (HeldSession writer = rig.begin("INSERT INTO notes VALUES (2)")) {
+                rig.lose("UPDATE notes SET body = 'lost' WHERE id = 1");
+                rig.startAgent().awaitUntil(() -> rig.side(false).seals().look().rolledForward() > 0);
+
+                assertThatCode(writer::commit).doesNotThrowAnyException();
+            }
+        }
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aLargeTableWithNoKeyTakesRowsThatDifferOnlyInXml() throws SQLException {
+        try (MoveRig rig = MoveRig.ofGroup("""
+                CREATE TABLE log (entry xml);
+                INSERT INTO log SELECT xmlelement(name line, n, repeat('x', 1000)) FROM generate_series(1, 20000) n""")) {
+            rig.start().fill().cutOver();
+
+            assertThatCode(() -> Rig.served(rig.wrapped("INSERT INTO log VALUES ('<line/>')")))
+                    .doesNotThrowAnyException();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aPartitionedTablesForeignKeyCanBeAddedAgainUnderItsName() throws SQLException {
+        try (MoveRig rig = MoveRig.ofGroup(NOTES + """
+                ; CREATE TABLE tags (id int PRIMARY KEY, note int CONSTRAINT of_note REFERENCES notes) PARTITION BY HASH (id);
+                CREATE TABLE all_tags PARTITION OF tags FOR VALUES WITH (MODULUS 1, REMAINDER 0)""")) {
+            rig.start().fill().old.alter("""
+                    ALTER TABLE tags DROP CONSTRAINT of_note,
+                      ADD CONSTRAINT of_note FOREIGN KEY (note) REFERENCES notes ON DELETE CASCADE""");
+
+            assertThatCode(rig::inspectAmendment).doesNotThrowAnyException();
+        }
+    }
+
     private static MoveRig listed() throws SQLException {
         return new MoveRig(NOTES, Json.MAPPER.readTree("{\"notes\": [\"id\"]}"));
     }
