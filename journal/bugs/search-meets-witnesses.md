@@ -17,10 +17,10 @@ OpenSearch's "Missing value for field" came with 500, and was taken for an outag
 
 No filter reaches the pass that fills empty buckets, so `EmptyBuckets` rewrites such a `terms` aggregation:
 
-- An inline Painless script first returns null for a tombstone. For that our field has `fielddata`; an earlier layout's boolean has doc values.
-- `missing` is left out if every record has a number in the field, both before and after the search. Dropping the bucket from the reply would not do, since it can push another out of `size`.
+- An inline Painless script first returns null for a tombstone. For that our field has `fielddata`. An earlier layout's scripts run as they are.
+- A `missing` that is a whole number is left out if the index has no nested field, and every record has a number in the field, both before and after the search. Dropping the bucket from the reply would not do, since it can push another out of `size`.
 
-Still open: `multi_terms`, a stored script, another language, a script with `missing`, and one that declares a function, before which Painless takes no statement. A full cure must keep tombstones out of the index.
+Still open: `multi_terms`, any other `missing`, an earlier layout's scripts, a stored script, another language, a script with `missing`, and one that declares a function, before which Painless takes no statement. A full cure must keep tombstones out of the index.
 A record that lacks the field, and both comes and goes during one search, is left out of the buckets.
 
 ## Test
@@ -32,3 +32,7 @@ A body with `field_value_factor` is read once more. A `terms` with `missing` and
 
 ## What failed on the way
 `missing` was at first left out for keywords too. The test's plain index showed that those always have that bucket, even if no document lacks the field.
+
+A tester of fixes (a model) then found two regressions. The guard failed in any earlier layout, whose boolean was wrongly taken to have doc values (`brk-earlier-index-refuses-script`). And a count of records said
+nothing of nested documents, so with `include_in_root` their bucket was lost (`brk-nested-missing-bucket-lost`). The same tester saw that `missing: 0.5` changes the keys, and `"N/A"` is refused.
+Such a search now reads the mappings first. Three more tests of `LiveOnlyTest` failed before that.

@@ -71,6 +71,10 @@ final class AliasSearches {
         String sent = body.isBlank() ? "" : LiveOnly.search(body);
         return EmptyBuckets.search(
                 sent,
+                () -> primaries.read((node, alias) -> node.send(Call.get(Call.path(alias, "/_mapping")))
+                        .json()
+                        .path(layout.concreteIndex())
+                        .path("mappings")),
                 field -> isNumberOfEveryRecord(primaries, field, parameters),
                 text -> primaries.read((node, alias) -> {
                     Call call = Call.of("POST", Call.path(alias, rest.toString()), text);

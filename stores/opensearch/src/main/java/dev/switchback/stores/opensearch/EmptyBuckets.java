@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import tools.jackson.core.JacksonException;
@@ -19,7 +20,7 @@ import tools.jackson.databind.node.ObjectNode;
  * Keeps tombstones from the {@code terms} aggregations that have {@code min_doc_count: 0}. Those fill their empty buckets from all of a
  * shard's documents, which no filter reaches.
  */
-record EmptyBuckets(String body, List<Terms> found) {
+record EmptyBuckets(String body, List<Terms> found, boolean guarding) {
     private static final String LEAST = "min_doc_count";
     private static final String FIELD = "field";
     private static final String MISSING = "missing";
@@ -37,21 +38,25 @@ record EmptyBuckets(String body, List<Terms> found) {
             Pattern.compile("[\\w\\]]\\s++(?!(?:if|for|while)\\b)\\w++\\s*+\\([^()]*+\\)\\s*+[{/]");
 
     record Terms(int start, int end, ObjectNode options) {
-        /** The field whose {@code missing} value would give the tombstones a bucket. */
+        /** The field whose {@code missing} value would give the tombstones a bucket. Any other than a whole number can change the keys, or be refused. */
         Optional<String> defaultedField() {
-            return options.has(MISSING)
+            return options.path(MISSING).isIntegralNumber()
                             && !options.has(SCRIPT)
                             && options.path(FIELD).isString()
                     ? Optional.of(options.path(FIELD).asString())
                     : Optional.empty();
         }
 
-        String text(Set<String> complete) {
+        boolean isOnlyAScript() {
+            return options.has(SCRIPT) && !options.has(FIELD);
+        }
+
+        String text(Set<String> complete, boolean guarding) {
             ObjectNode changed = options.deepCopy();
             JsonNode script = changed.path(SCRIPT);
             if (defaultedField().filter(complete::contains).isPresent()) {
                 changed.remove(MISSING);
-            } else if (!changed.has(FIELD)) {
+            } else if (guarding && isOnlyAScript()) {
                 guarded(script).ifPresent(source -> changed.put(SCRIPT, source));
                 if (script instanceof ObjectNode given
                         && given.path("lang").asString("painless").equals("painless")) {
@@ -63,19 +68,35 @@ record EmptyBuckets(String body, List<Terms> found) {
     }
 
     /**
+     * @param mappings the layout's, which are read only if they matter
      * @param isComplete whether every record has a number in this field now. If so, {@code missing} would serve only the tombstones.
      * @param search sends a body, and may be called twice
      */
-    static <T> T search(String body, Predicate<String> isComplete, Function<String, T> search) {
-        EmptyBuckets buckets = new EmptyBuckets(body, body.contains(LEAST) ? findIn(body) : List.of());
-        Set<String> complete = buckets.found.stream()
+    static <T> T search(
+            String body, Supplier<JsonNode> mappings, Predicate<String> isComplete, Function<String, T> search) {
+        List<Terms> found = body.contains(LEAST) ? findIn(body) : List.of();
+        if (found.stream()
+                .noneMatch(
+                        terms -> terms.isOnlyAScript() || terms.defaultedField().isPresent())) {
+            return search.apply(body);
+        }
+        JsonNode mapped = mappings.get();
+        EmptyBuckets buckets = new EmptyBuckets(body, found, TombstoneDocuments.canScriptsTell(mapped));
+        // Nested documents lack fields too, in any index, and no count of records shows that.
+        boolean hasNested = hasNested(mapped);
+        Set<String> complete = found.stream()
                 .flatMap(terms -> terms.defaultedField().stream())
                 .distinct()
-                .filter(isComplete)
+                .filter(field -> !hasNested && isComplete.test(field))
                 .collect(Collectors.toSet());
         T reply = search.apply(buckets.rewritten(complete));
         // A record that lacks one may have come meanwhile.
         return complete.stream().allMatch(isComplete) ? reply : search.apply(buckets.rewritten(Set.of()));
+    }
+
+    private static boolean hasNested(JsonNode mapping) {
+        return mapping.path("type").asString("").equals("nested")
+                || mapping.path("properties").valueStream().anyMatch(EmptyBuckets::hasNested);
     }
 
     /** None in a body that is no JSON, of which OpenSearch says what is wrong. */
@@ -122,13 +143,10 @@ record EmptyBuckets(String body, List<Terms> found) {
     }
 
     private String rewritten(Set<String> complete) {
-        if (found.isEmpty()) {
-            return body;
-        }
         StringBuilder text = new StringBuilder();
         int copied = 0;
         for (Terms terms : found) {
-            text.append(body, copied, terms.start()).append(terms.text(complete));
+            text.append(body, copied, terms.start()).append(terms.text(complete, guarding));
             copied = terms.end();
         }
         return text.append(body, copied, body.length()).toString();

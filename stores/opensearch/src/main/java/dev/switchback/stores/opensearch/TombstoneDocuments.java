@@ -36,6 +36,11 @@ final class TombstoneDocuments {
         return mappings;
     }
 
+    /** Not in a layout from before 0.6, whose field has no values that a script can read. */
+    static boolean canScriptsTell(JsonNode mappings) {
+        return mappings.path("properties").path(FIELD).path("fielddata").asBoolean(false);
+    }
+
     /** An alias's filter that also hides tombstones. The user's own may be a missing node. */
     static JsonNode hiddenFrom(JsonNode filter) {
         return around(usersPart(filter));

@@ -100,6 +100,55 @@ class LiveOnlyTest extends OnAServer {
     }
 
     @Test
+    void nestedDocumentsThatLackItAreCounted() {
+        behind.call(
+                "PUT",
+                "/graves-1/_mapping",
+                "{'properties':{'lines':{'type':'nested','include_in_root':true,'properties':{'n':{'type':'long'}}}}}");
+        behind.call("POST", "/graves-1/_delete_by_query?refresh=true", "{'query':{'exists':{'field':'age'}}}");
+        behind.call("PUT", "/graves-1/_doc/order?refresh=true", "{'lines':[{'n':1},{'k':2}]}");
+
+        assertThat(aggregations(
+                                "'n':{'nested':{'path':'lines'},'aggs':{'a':{'terms':{'field':'lines.n','missing':-1,'min_doc_count':0}}}}")
+                        .at("/n/a/buckets")
+                        .findValuesAsString("doc_count"))
+                .containsExactly("1", "1");
+    }
+
+    @Test
+    void aMissingValueThatChangesTheAnswerStays() {
+        String terms = "'a':{'terms':{'field':'age','missing':%s,'min_doc_count':0,'size':1}}";
+        assertThat(aggregations(terms.formatted("0.5")).at("/a/buckets/0/key").isFloatingPointNumber())
+                .isTrue();
+        assertThat(store.search(LAYOUT, Map.of(), json("{'aggs':{" + terms.formatted("'N/A'") + "}}"))
+                        .status())
+                .isEqualTo(400);
+    }
+
+    @Test
+    void aScriptRunsAsItIsInALayoutOfTheReleaseBefore() {
+        JsonNode aliases = behind.call("GET", "/graves-1/_alias", "").at("/graves-1/aliases");
+        behind.call("DELETE", "/graves-1", "");
+        behind.call(
+                "PUT",
+                "/graves-1",
+                "{'mappings':{'properties':{'switchback_deleted':{'type':'boolean','doc_values':false}}},'aliases':"
+                        + aliases + "}");
+        behind.call("PUT", "/graves-1/_doc/1?refresh=true", "{'age':7}");
+
+        assertThat(aggregations("'a':{'terms':{'script':'doc.age.value','min_doc_count':0}}")
+                        .at("/a/buckets/0/key")
+                        .asString())
+                .isEqualTo("7");
+    }
+
+    private JsonNode aggregations(String asked) {
+        SearchStore.Result result = store.search(LAYOUT, Map.of(), json("{'size':0,'aggs':{" + asked + "}}"));
+        assertThat(result.status()).as(result.body()).isEqualTo(200);
+        return Reply.JSON.readTree(result.body()).path("aggregations");
+    }
+
+    @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
     void aScriptWithAFunctionMeetsNoTombstoneEither() {
         assertAnsweredAsByAPlainIndex(withEmptyBuckets("'script':'String of(def d) { d.team.value } of(doc)'"));
