@@ -18,7 +18,11 @@ import org.jspecify.annotations.Nullable;
  * @param containers by their place among a message's values
  */
 record NumbersInValues(
-        Map<Integer, Entry.Container> containers, Entry entry, IntUnaryOperator renumber, boolean isToServer) {
+        Map<Integer, Entry.Container> containers,
+        Entry entry,
+        UnlistedTypes unlisted,
+        IntUnaryOperator renumber,
+        boolean isToServer) {
     /** The types record and record[]. */
     static final Map<Integer, Entry.Container> ANONYMOUS =
             Map.of(2249, Entry.Container.COMPOSITE, 2287, Entry.Container.ARRAY);
@@ -26,16 +30,22 @@ record NumbersInValues(
     private static final int DEEPEST = 32;
 
     /** Gives a Bind with the present server's numbers. The client's own is left as it is. */
-    static byte[] toServer(byte[] bind, List<Integer> parameterTypes, Entry entry, TypeNumbers types) {
+    static byte[] toServer(
+            byte[] bind, List<Integer> parameterTypes, @Nullable Shape described, Entry entry, TypeNumbers types) {
         Map<Integer, Integer> places = new HashMap<>();
         parameterTypes.forEach(type -> places.put(places.size(), type));
         ByteBuf body = formatsOf(bind);
-        Map<Integer, Entry.Container> containers = inBinary(places, readFormats(body), entry);
+        Map<Integer, Entry.Container> containers = inBinary(
+                places,
+                described == null ? Map.of() : described.unlistedParameters(),
+                readFormats(body),
+                entry,
+                types.unlisted());
         if (containers.isEmpty()) {
             return bind;
         }
         byte[] changed = bind.clone();
-        new NumbersInValues(containers, entry, types::toServer, true)
+        new NumbersInValues(containers, entry, types.unlisted(), types::toServer, true)
                 .change(Unpooled.wrappedBuffer(changed).skipBytes(body.readerIndex()));
         return changed;
     }
@@ -53,9 +63,10 @@ record NumbersInValues(
     /** For a statement's rows, unless they need no change. */
     static @Nullable NumbersInValues toClient(IntPredicate isBinary, Shape described, Entry entry, TypeNumbers types) {
         Map<Integer, String> present = types.names();
-        Map<Integer, Entry.Container> containers = inBinary(described.columnTypesAt(present), isBinary, entry);
+        Map<Integer, Entry.Container> containers = inBinary(
+                described.columnTypesAt(present), described.unlistedColumns(), isBinary, entry, types.unlisted());
         IntUnaryOperator renumber = type -> types.insideValue(type, described.ownNumberOf(present, type));
-        return containers.isEmpty() ? null : new NumbersInValues(containers, entry, renumber, false);
+        return containers.isEmpty() ? null : new NumbersInValues(containers, entry, types.unlisted(), renumber, false);
     }
 
     private static ByteBuf formatsOf(byte[] bind) {
@@ -73,10 +84,14 @@ record NumbersInValues(
     }
 
     private static Map<Integer, Entry.Container> inBinary(
-            Map<Integer, Integer> typesByPlace, IntPredicate isBinary, Entry entry) {
+            Map<Integer, Integer> typesByPlace,
+            Map<Integer, Integer> unlistedByPlace,
+            IntPredicate isBinary,
+            Entry entry,
+            UnlistedTypes unlisted) {
         Map<Integer, Entry.Container> containers = new HashMap<>(0);
         typesByPlace.forEach((place, type) -> {
-            Entry.Container container = containerOf(type, entry);
+            Entry.Container container = containerOf(type, unlistedByPlace.getOrDefault(place, 0), entry, unlisted);
             if (container != null && isBinary.test(place)) {
                 containers.put(place, container);
             }
@@ -116,10 +131,11 @@ record NumbersInValues(
         int before = value.readInt();
         int after = renumber.applyAsInt(before);
         value.setInt(value.readerIndex() - Integer.BYTES, after);
-        return containerOf(isToServer ? after : before, entry);
+        return containerOf(isToServer ? after : before, isToServer ? before : after, entry, unlisted);
     }
 
-    private static Entry.@Nullable Container containerOf(int type, Entry entry) {
-        return TypeNumbers.isUsers(type) ? entry.containerOf(type) : ANONYMOUS.get(type);
+    private static Entry.@Nullable Container containerOf(int there, int known, Entry entry, UnlistedTypes unlisted) {
+        Entry.Container listed = TypeNumbers.isUsers(there) ? entry.containerOf(there) : ANONYMOUS.get(there);
+        return listed == null ? unlisted.containerOf(known) : listed;
     }
 }

@@ -219,7 +219,9 @@ final class Prepared {
                     return shape == null ? null : NumbersInValues.toClient(isBinary, shape, entry, types);
                 });
             }
-            return parameterTypes.isEmpty() ? bytes : NumbersInValues.toServer(bytes, parameterTypes, entry, types);
+            return parameterTypes.isEmpty()
+                    ? bytes
+                    : NumbersInValues.toServer(bytes, parameterTypes, bound.shape, entry, types);
         } catch (IndexOutOfBoundsException malformed) {
             // The server says what is wrong with it.
             return bytes;

@@ -9,6 +9,8 @@ import dev.switchback.pgwire.Part;
 import dev.switchback.pgwire.Wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -69,6 +71,9 @@ final class ProgramTypes {
 
     /** By their places in the answer that is coming. */
     private final Map<Integer, UnaryOperator<byte[]>> numberColumns = new HashMap<>(0);
+
+    /** Of that answer. */
+    private final List<String> columnNames = new ArrayList<>(0);
 
     private @Nullable Question bound;
     private @Nullable Question answered;
@@ -169,9 +174,11 @@ final class ProgramTypes {
     }
 
     private void findNumberColumns(ByteBuf description) {
+        columnNames.clear();
         int count = Wire.readCount(description);
         for (int at = 0; at < count; at++) {
-            int type = Wire.skipText(description).skipBytes(BYTES_BESIDE_TYPE).readInt();
+            columnNames.add(Wire.readText(description));
+            int type = description.skipBytes(BYTES_BESIDE_TYPE).readInt();
             boolean isText = description.skipBytes(BYTES_BESIDE_TYPE).readShort() == 0;
             if (type == NUMBER) {
                 numberColumns.put(at, isText ? this::tellInText : this::tellInBinary);
@@ -196,7 +203,28 @@ final class ProgramTypes {
                 row.writeInt(shown.length).writeBytes(shown);
             }
         }
+        noteContainer(values);
         return new Part(Backend.DATA_ROW, row.setInt(1, row.writerIndex() - 1), true, true);
+    }
+
+    /** No store lists its tables' rows, so only asyncpg's tree tells that they hold numbers. Its binary values have been changed in place. */
+    private void noteContainer(List<byte @Nullable []> values) {
+        byte[] number = valueOf("oid", values);
+        byte[] element = valueOf("elemtype", values);
+        if (answered == null || answered.asker() != Asker.DRIVER || number == null || number.length != Integer.BYTES) {
+            return;
+        }
+        int known = Unpooled.wrappedBuffer(number).readInt();
+        if (Arrays.equals(valueOf("kind", values), new byte[] {'c'})) {
+            types.unlisted().noteContainer(known, Entry.Container.COMPOSITE);
+        } else if (element != null && !Arrays.equals(element, new byte[Integer.BYTES])) {
+            types.unlisted().noteContainer(known, Entry.Container.ARRAY);
+        }
+    }
+
+    private byte @Nullable [] valueOf(String column, List<byte @Nullable []> values) {
+        int place = columnNames.indexOf(column);
+        return place < 0 ? null : values.get(place);
     }
 
     private byte[] tellInText(byte[] value) {

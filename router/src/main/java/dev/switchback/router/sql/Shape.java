@@ -30,13 +30,18 @@ final class Shape {
     private final List<Integer> usersColumnTypes = new ArrayList<>(0);
 
     private final List<Integer> usersColumnPlaces = new ArrayList<>(0);
-    private final TableNumbers tables;
+    private final TypeNumbers types;
+
+    // The client's numbers of the types that no store lists, by their places.
+    private final Map<Integer, Integer> unlistedParameters = new HashMap<>(0);
+    private final Map<Integer, Integer> unlistedColumns = new HashMap<>(0);
+
     private long[] origins = {};
     private byte[] columnsDigest = {};
 
     Shape(TypeNumbers types) {
         this.typeNames = types.names();
-        this.tables = types.tables();
+        this.types = types;
     }
 
     /** Where its columns come from, as the client is shown that. None unless {@link TableNumbers#areWatched}. */
@@ -50,7 +55,9 @@ final class Shape {
         ByteBuf body = description.body();
         if (description.type() == Backend.PARAMETER_DESCRIPTION) {
             for (int left = Wire.readCount(body); left > 0; left--) {
-                parameterTypes.add(body.readInt());
+                int type = body.readInt();
+                noteIfUnlisted(unlistedParameters, parameterTypes.size(), type);
+                parameterTypes.add(type);
             }
         } else {
             takeColumns(body);
@@ -58,6 +65,7 @@ final class Shape {
     }
 
     private void takeColumns(ByteBuf body) {
+        TableNumbers tables = types.tables();
         MessageDigest digest = newDigest();
         int count = Wire.readCount(body);
         origins = tables.areWatched() ? new long[count] : origins;
@@ -71,6 +79,7 @@ final class Shape {
             int type = body.readInt();
             int modifier = body.skipBytes(LENGTH_BYTES).readInt();
             body.skipBytes(FORMAT_BYTES);
+            noteIfUnlisted(unlistedColumns, place, type);
             boolean isUsers = TypeNumbers.isUsers(type);
             if (isUsers || NumbersInValues.ANONYMOUS.containsKey(type)) {
                 usersColumnTypes.add(type);
@@ -84,6 +93,20 @@ final class Shape {
         columnsDigest = digest.digest();
     }
 
+    private void noteIfUnlisted(Map<Integer, Integer> byPlace, int place, int type) {
+        if (TypeNumbers.isUsers(type) && !typeNames.containsKey(type)) {
+            byPlace.put(place, types.toClient(type));
+        }
+    }
+
+    Map<Integer, Integer> unlistedParameters() {
+        return unlistedParameters;
+    }
+
+    Map<Integer, Integer> unlistedColumns() {
+        return unlistedColumns;
+    }
+
     private static MessageDigest newDigest() {
         try {
             return MessageDigest.getInstance("SHA-256");
@@ -94,7 +117,10 @@ final class Shape {
 
     int heldBytes() {
         return DIGEST_BYTES
-                + (parameterTypes.size() + usersColumnTypes.size()) * BYTES_PER_TYPE
+                + (parameterTypes.size()
+                                + usersColumnTypes.size()
+                                + 2 * (unlistedParameters.size() + unlistedColumns.size()))
+                        * BYTES_PER_TYPE
                 + origins.length * Long.BYTES;
     }
 

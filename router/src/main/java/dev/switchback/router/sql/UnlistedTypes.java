@@ -3,6 +3,7 @@ package dev.switchback.router.sql;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The types that a session has sent or registered, and that its store does not list. Most are tables' rows, of which there are too many to list for all. */
 final class UnlistedTypes {
@@ -12,12 +13,24 @@ final class UnlistedTypes {
     /** Above those of {@link TypeNumbers}. */
     private static final int FIRST_STAND_IN = 2_100_000_000;
 
-    // Both by the client's numbers.
+    // All by the client's numbers.
     private final Map<Integer, Integer> numbers = new HashMap<>(0);
     private final Map<Integer, String> names = new HashMap<>(0);
+    private final Map<Integer, Entry.Container> containers = new HashMap<>(0);
 
     int size() {
         return numbers.size() + names.size();
+    }
+
+    void noteContainer(int number, Entry.Container container) {
+        if (has(number)) {
+            containers.put(number, container);
+        }
+    }
+
+    /** Null unless its driver has been told what it is made of. */
+    Entry.@Nullable Container containerOf(int number) {
+        return containers.get(number);
     }
 
     boolean has(int number) {

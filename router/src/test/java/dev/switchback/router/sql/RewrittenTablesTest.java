@@ -6,6 +6,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RewrittenTablesTest extends PortFixture {
     private static final String REWRITE = "ALTER TABLE adopted ALTER n TYPE integer USING n + 0";
@@ -54,6 +55,19 @@ class RewrittenTablesTest extends PortFixture {
             assertThat(client.ask("SAVEPOINT a; SELECT 'has ' || " + read + "; ROLLBACK TO a"))
                     .contains("40001")
                     .doesNotContain("has 0");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void soItDoesBeforeAPipelineHasEnded() {
+        try (RawClient client = client()) {
+            client.ask("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+            store.execute(REWRITE);
+
+            client.send(RawClient.run("SELECT 'has ' || count(*) FROM adopted").andThen(RawClient.FLUSH));
+
+            assertThat(client.readUntil('C')).doesNotContain("has 0");
         }
     }
 

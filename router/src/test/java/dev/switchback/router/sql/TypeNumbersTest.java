@@ -12,6 +12,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
@@ -208,15 +209,7 @@ class TypeNumbersTest extends PortFixture {
 
     @Test
     void asyncpgsTreeOfTypesHasTheSessionsNumbers() {
-        byte[] pairs = ByteBuffer.allocate(28)
-                .putInt(1)
-                .putInt(0)
-                .putInt(26)
-                .putInt(1)
-                .putInt(1)
-                .putInt(4)
-                .putInt(numberOf(store, "pair[]"))
-                .array();
+        byte[] pairs = arrayOf(numberOf(store, "pair[]"));
         String tree = "WITH RECURSIVE typeinfo_tree(elemtype, oid) AS"
                 + " (SELECT typelem, oid FROM pg_catalog.pg_type ti WHERE ti.oid = any($1::oid[])) TABLE typeinfo_tree";
         try (RawClient client = client()) {
@@ -230,6 +223,40 @@ class TypeNumbersTest extends PortFixture {
                     .contains("SELECT 1");
             assertThat(ByteBuffer.wrap(client.firstValue).getInt()).isEqualTo(numberOf(store, "pair"));
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"m", "ARRAY[m]"})
+    void soHasATablesRowThatItHasLearntThere(String value) {
+        String tree = """
+                WITH RECURSIVE typeinfo_tree(oid, kind, elemtype) AS (
+                  SELECT oid, typtype, typelem FROM pg_catalog.pg_type WHERE oid = any($1::oid[]) OR typname IN ('mood', '_moods'))
+                TABLE typeinfo_tree""";
+        String read = "SELECT " + value + " FROM moods m";
+        try (RawClient client = client()) {
+            client.send(parse("", tree)
+                            .andThen(bindAndRun("", arrayOf(numberOf(store, "moods"))))
+                            .andThen(SYNC))
+                    .read();
+            client.send(parse("read", read).andThen(bindAndRun("read")).andThen(SYNC))
+                    .read();
+            byte[] row = client.firstValue;
+            cutOver();
+
+            String echo = "SELECT $1::moods" + (value.equals("m") ? "" : "[]");
+            client.send(parse("echo", echo).andThen(SYNC)).read();
+            for (Consumer<ByteBuf> way : List.of(bindAndRun("read"), RawClient.run(read), bindAndRun("echo", row))) {
+                assertThat(client.send(way.andThen(SYNC)).read()).contains("SELECT 1");
+                assertThat(client.firstValue).isNotSameAs(row).isEqualTo(row);
+            }
+        }
+    }
+
+    /** An oid[] in binary form. */
+    private static byte[] arrayOf(int number) {
+        ByteBuffer array = ByteBuffer.allocate(28);
+        array.asIntBuffer().put(new int[] {1, 0, 26, 1, 1, Integer.BYTES, number});
+        return array.array();
     }
 
     @Test
