@@ -151,7 +151,13 @@ public final class Rig implements AutoCloseable {
         if (!Files.exists(folder)) {
             return;
         }
+        // A test's timeout interrupts its thread, which could then not lock the folder, and would leave the fleet
+        // running.
+        boolean wasInterrupted = Thread.interrupted();
         Fleet.down(fleetFolder());
+        if (wasInterrupted) {
+            Thread.currentThread().interrupt();
+        }
         if (keepFolder) {
             System.err.println("The stopped fleet is kept in " + fleetFolder());
             return;

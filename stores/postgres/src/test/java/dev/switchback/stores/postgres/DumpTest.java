@@ -64,6 +64,8 @@ class DumpTest {
     void ourObjectsGetTheirOwnerAndTheirRightsBack() throws Exception {
         try (MoveRig rig = new MoveRig(
                 "CREATE TABLE jobs (id integer PRIMARY KEY)", Json.MAPPER.readTree("{\"jobs\": [\"id\"]}"))) {
+            // No agent sees a database while it is restored, and its looks would deadlock with these locks.
+            rig.stopAgent();
             rig.old.alterAsSuperuser("""
                     DO $$ BEGIN EXECUTE (SELECT string_agg(statement, ';') FROM (
                       SELECT format('ALTER DATABASE %I OWNER TO clerk', current_database())
@@ -78,7 +80,11 @@ class DumpTest {
                       SELECT format('ALTER ROUTINE %s OWNER TO clerk', oid::regprocedure) FROM pg_proc
                       WHERE pronamespace::regnamespace::text ~ '^switchback') s(statement)); END $$""");
 
-            rig.start().fill().old.write(Names.of(Fixtures.DATASET).template().fill("""
+            rig.startAgent()
+                    .start()
+                    .fill()
+                    .old
+                    .write(Names.of(Fixtures.DATASET).template().fill("""
                     DO $$ BEGIN EXECUTE format('LOCK %s IN ROW EXCLUSIVE MODE', (${sql}.enter('main', 0)).admission::json ->> 'gate'); END $$;
                     INSERT INTO jobs VALUES (1)"""));
 
