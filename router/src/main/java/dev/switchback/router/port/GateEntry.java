@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param layout outside a move there is none
  * @param givesAlibis it has the functions for {@link StoreCalls#alibis}
  * @param hasNeighbours another dataset has been in a move there. Null if it lacks the function for {@link StoreCalls#copiesRead}.
- * @param keepsNewTables it is a moving group's old store, and has the function for {@link StoreCalls#afterCommits}
+ * @param keepsNewTables it is a moving group's old store, and has the functions for {@link StoreCalls#aroundProcedure}
  * @param containers the form of each array or composite among the user's types. Null if it has no {@link StoreCalls#toldTypes} either.
  * @param gaps counts the lost commits that a new store has rolled forward
  * @param passDigest the SHA-256 of a new store's pass, in hex

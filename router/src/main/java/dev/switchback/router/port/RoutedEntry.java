@@ -113,8 +113,8 @@ final class RoutedEntry implements Entry {
     }
 
     @Override
-    public @Nullable String afterCommitsSql() {
-        return admission.keepsNewTables() ? new StoreCalls(dataset).afterCommits() : null;
+    public @Nullable AroundProcedure aroundProcedure() {
+        return admission.keepsNewTables() ? new StoreCalls(dataset).aroundProcedure() : null;
     }
 
     @Override

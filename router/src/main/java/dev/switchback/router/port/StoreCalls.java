@@ -40,8 +40,9 @@ record StoreCalls(String dataset) {
         return "SELECT " + function("before_commit()");
     }
 
-    String afterCommits() {
-        return "SELECT " + function("after_commits()");
+    Entry.AroundProcedure aroundProcedure() {
+        return new Entry.AroundProcedure(
+                "SELECT " + function("before_commits()"), "SELECT " + function("after_commits($1)"));
     }
 
     String seal(long gaps) {

@@ -71,9 +71,17 @@ public interface Entry {
     @Nullable
     String beforeCommitSql(boolean hasCause);
 
-    /** What makes up for that after a procedure that has committed by itself, or null. It may write, and needs a fresh snapshot for each query. */
+    /** What makes up for that where a procedure commits by itself, or null. */
     @Nullable
-    String afterCommitsSql();
+    AroundProcedure aroundProcedure();
+
+    /**
+     * Two statements, each for a transaction of its own.
+     *
+     * @param before gives one text
+     * @param after takes that, or nothing, as {@code $1}. It may write, and needs a fresh snapshot for each query.
+     */
+    record AroundProcedure(String before, String after) {}
 
     /**
      * Has the store's other readers wait for a commit that its synchronous standbys may lack.

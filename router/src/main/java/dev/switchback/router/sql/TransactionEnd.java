@@ -319,15 +319,15 @@ final class TransactionEnd {
     }
 
     /** Whatever its error, a procedure may have committed part of its work. The server is quiet. */
-    void followProcedure() {
-        String keep = transaction.entry.afterCommitsSql();
-        if (keep == null) {
+    void followProcedure(String before) {
+        Entry.AroundProcedure around = transaction.entry.aroundProcedure();
+        if (around == null) {
             ended(COMMIT);
             return;
         }
         List<Answer> steps = List.of(
                 server.run("BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE"),
-                server.run(keep).onNotice(transaction::take),
+                server.run(around.after(), before).onNotice(transaction::take),
                 server.run(COMMIT).onNotice(transaction::take));
         server.whenQuiet(() -> {
             steps.stream()

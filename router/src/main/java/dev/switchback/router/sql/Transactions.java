@@ -47,6 +47,7 @@ final class Transactions {
     private boolean nextIsBare;
     private boolean bareMayChangeTheStore;
     private boolean bareIsAProcedure;
+    private @Nullable Answer beforeProcedure;
     private boolean nextIsWatched;
     private boolean runsAgain;
 
@@ -228,6 +229,8 @@ final class Transactions {
 
     private void startOver() {
         Upstream server = seat.server();
+        Entry.AroundProcedure around =
+                open != null && nextIsBare && bareIsAProcedure ? open.entry.aroundProcedure() : null;
         if (open != null) {
             open.giveUp();
         }
@@ -249,6 +252,7 @@ final class Transactions {
             if (server.status() != Backend.IDLE) {
                 server.run(TransactionEnd.ROLLBACK);
             }
+            beforeProcedure = around == null ? null : server.run(around.before());
             server.whenQuiet(host::resume);
         });
     }
@@ -343,7 +347,7 @@ final class Transactions {
             nextIsBare = false;
             TransactionEnd ending = ending(transaction, false, then, _ -> then.run());
             if (wasAProcedure) {
-                ending.followProcedure();
+                ending.followProcedure(beforeProcedure == null ? "" : beforeProcedure.text());
             } else {
                 ending.ended(TransactionEnd.COMMIT);
             }

@@ -129,7 +129,8 @@ class OrdinaryWorkTest extends PortFixture {
     @Test
     void andWhatItHasCommittedIsKeptAndSettledEvenIfItThenFails() {
         store.turn("OLD");
-        router.afterCommitsSql = "INSERT INTO notes SELECT count(*) FROM notes";
+        router.aroundProcedure = new Entry.AroundProcedure(
+                "SELECT count(*)::text FROM notes", "INSERT INTO notes VALUES ($1::text::int)");
         try (RawClient client = client()) {
             assertThat(client.ask("DO $$ BEGIN COMMIT; END $$")).isEqualTo("C:DO Z:I");
             assertThat(router.calls).contains("settle");
@@ -137,7 +138,7 @@ class OrdinaryWorkTest extends PortFixture {
             assertThat(client.ask("VACUUM notes")).isEqualTo("C:VACUUM Z:I");
             assertThat(store.ids()).containsExactly("0", "1");
 
-            router.afterCommitsSql = "SELECT 1 / 0";
+            router.aroundProcedure = new Entry.AroundProcedure("SELECT 1 / 0", "SELECT 1 / length($1)");
             assertThat(client.ask("DO $$ BEGIN COMMIT; END $$")).endsWith("E:08007 Z:I");
             assertThat(client.ask("SELECT 1")).endsWith("Z:I").doesNotContain("E:");
         }

@@ -31,7 +31,7 @@ final class StandInRouter implements Databases, Database, Room, Roster {
     volatile int parcelBytes;
     volatile String copiesReadSql;
     volatile String beforeCommitSql = "SELECT true";
-    volatile String afterCommitsSql;
+    volatile Entry.AroundProcedure aroundProcedure;
     volatile String outwaitOrphansSql = "SELECT";
 
     private final List<Runnable> watchers = new CopyOnWriteArrayList<>();
@@ -207,8 +207,8 @@ final class StandInRouter implements Databases, Database, Room, Roster {
         }
 
         @Override
-        public String afterCommitsSql() {
-            return afterCommitsSql;
+        public AroundProcedure aroundProcedure() {
+            return aroundProcedure;
         }
 
         @Override

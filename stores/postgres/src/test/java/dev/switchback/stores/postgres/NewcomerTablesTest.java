@@ -190,19 +190,23 @@ class NewcomerTablesTest {
 
     @Test
     void whatAProcedureCommitsThereOutlastsTheDisk() throws SQLException {
-        rig.old.alter("CREATE TABLE archive (id serial PRIMARY KEY, filler text)");
+        rig.old.alter(
+                "CREATE TABLE archive (id serial PRIMARY KEY); CREATE TABLE report AS SELECT 1; SELECT pg_stat_force_next_flush()");
         commit("CREATE TABLE queue AS SELECT 1 AS n");
         Database.Backup earlier = rig.backUp(rig.old);
         try (PortSession session = port()) {
-            // Too large for a look to read.
+            String before = session.call("before_commits()");
             session.run("""
                     DO $$ BEGIN
-                      INSERT INTO archive (filler) SELECT repeat('x', 1000) FROM generate_series(1, 2000); COMMIT;
+                      INSERT INTO archive SELECT FROM generate_series(1, 2000); COMMIT;
                       TRUNCATE queue; DELETE FROM archive WHERE id > 2;
                     END $$""");
-            session.run("SELECT " + Names.of(Fixtures.DATASET).sql() + ".after_commits()");
+            session.run("SELECT " + Names.of(Fixtures.DATASET).sql() + ".after_commits('" + before + "')");
             assertThat(session.notes()).isNotEmpty();
         }
+        assertThat(rig.old.texts(
+                        "SELECT relation FROM " + Names.of(Fixtures.DATASET).move() + ".newcomers"))
+                .doesNotContain("public.report");
         rig.awaitEntries(0);
 
         assertThat(rig.restore(earlier).old.texts("SELECT id FROM archive UNION ALL TABLE queue"))
@@ -237,21 +241,13 @@ class NewcomerTablesTest {
     }
 
     @Test
-    void whatIsWrittenOrTruncatedPastThePortGetsItsSecondCopyToo() throws SQLException {
-        commit("CREATE TABLE queue AS SELECT 1 AS n");
-        rig.old.alter("CREATE TABLE seed (n int)");
+    void aRenamePastThePortIsNoDeletionOfItsRows() throws SQLException {
+        commit("CREATE TABLE draft AS SELECT 7 AS n");
         Database.Backup earlier = rig.backUp(rig.old);
-        rig.old.alter("INSERT INTO seed VALUES (7); TRUNCATE queue; SELECT pg_stat_force_next_flush()");
-        awaitInOldStore(
-                "SELECT string_agg(content, '') FROM "
-                        + Names.of(Fixtures.DATASET).move() + ".newcomers",
-                "(7)");
-        rig.awaitEntries(0);
+        rig.old.alter("ALTER TABLE draft RENAME TO final");
+        commit("CREATE TABLE other (n int)");
 
-        assertThat(rig.restore(earlier).old.texts("TABLE seed UNION ALL TABLE queue"))
-                .containsExactly("7");
-        assertThat(rig.old.texts("SELECT tgname FROM pg_trigger WHERE tgrelid = 'seed'::regclass"))
-                .isEmpty();
+        assertThat(rig.restore(earlier).old.texts("TABLE draft")).containsExactly("7");
     }
 
     @ParameterizedTest

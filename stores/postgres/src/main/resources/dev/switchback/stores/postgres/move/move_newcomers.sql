@@ -58,18 +58,21 @@ BEGIN
 END $switchback$;
 REVOKE ALL ON FUNCTION ${move}.newcomer_written FROM PUBLIC;
 
--- Those that have been read whole, and as what. One that the port has written awaits the trigger until it has no other writer.
-CREATE TABLE ${code}.newcomers_read (id oid PRIMARY KEY, form text NOT NULL, awaits_trigger boolean NOT NULL);
+-- Those that have been read whole, and under which names. One awaits the trigger until it has no other writer.
+CREATE TABLE ${code}.newcomers_read (id oid PRIMARY KEY, name text NOT NULL, awaits_trigger boolean NOT NULL);
 
--- It changes with whatever the trigger misses and the catalog shows. With no trigger, the counts of writes tell within seconds.
-CREATE FUNCTION ${code}.newcomer_form(_table oid, OUT form text, OUT has_trigger boolean, OUT bytes numeric) LANGUAGE plpgsql AS $switchback$
+-- It changes with whatever the trigger misses and the catalog shows. With no trigger it has the counts of writes, with those that
+-- this session has yet to report.
+CREATE FUNCTION ${code}.newcomer_form(_table oid) RETURNS text LANGUAGE plpgsql AS $switchback$
 BEGIN
-  SELECT concat_ws(' ', ${code}.newcomer_name(_table), ${code}.columns_of(_table, '%I %s'), array_agg(concat_ws(' ', relfilenode, coalesce(
-           g.xmin::text, (pg_stat_get_tuples_inserted(id) + pg_stat_get_tuples_updated(id) + pg_stat_get_tuples_deleted(id))::text)) ORDER BY id)),
-         bool_and(tgenabled IS NOT DISTINCT FROM 'O'), sum(pg_relation_size(id))
-  INTO form, has_trigger, bytes
-  FROM (SELECT _table UNION SELECT relid FROM pg_partition_tree(_table)) m(id) JOIN pg_class c ON c.oid = id
-  LEFT JOIN pg_trigger g ON tgrelid = id AND tgname = 'switchback_newcomer_' || _table;
+  RETURN (
+    SELECT md5(concat_ws(' ', ${code}.newcomer_name(_table), ${code}.columns_of(_table, '%I %s'), array_agg(concat_ws(' ', id, relfilenode, CASE
+      WHEN tgenabled = 'O' AND current_setting('session_replication_role') <> 'replica' THEN g.xmin::text
+      WHEN NOT current_setting('track_counts')::boolean THEN gen_random_uuid()::text
+      ELSE (pg_stat_get_tuples_inserted(id) + pg_stat_get_tuples_updated(id) + pg_stat_get_tuples_deleted(id)
+            + pg_stat_get_xact_tuples_inserted(id) + pg_stat_get_xact_tuples_updated(id) + pg_stat_get_xact_tuples_deleted(id))::text END) ORDER BY id)))
+    FROM (SELECT _table UNION SELECT relid FROM pg_partition_tree(_table)) m(id) JOIN pg_class c ON c.oid = id
+    LEFT JOIN pg_trigger g ON tgrelid = id AND tgname = 'switchback_newcomer_' || _table);
 END $switchback$;
 
 -- The caller has a writer's lock, so two that waited for the trigger's would wait for each other. Says whether the table has it now.
@@ -86,14 +89,16 @@ END $switchback$;
 -- At the commit of a transaction that has written the table. It is read whole unless the trigger has seen all of that.
 CREATE FUNCTION ${code}.keep_newcomer(_table regclass, _altered boolean) RETURNS void LANGUAGE plpgsql ${pinned} AS $switchback$
 DECLARE
+  _name text := ${code}.newcomer_name(_table);
   _columns text := ${code}.columns_of(_table, '%I %s');
   _fires boolean := (SELECT tgenabled = 'O' AND current_setting('session_replication_role') <> 'replica'
                      FROM pg_trigger WHERE (tgrelid, tgname) = (_table, 'switchback_newcomer_' || _table::oid));
 BEGIN
   IF _fires IS NULL THEN
     PERFORM ${code}.read_newcomer(_table, NOT ${code}.give_newcomer_trigger(_table));
-  ELSIF NOT _fires OR _altered OR (SELECT min(hashtext(columns)) <> hashtext(_columns) OR max(hashtext(columns)) <> hashtext(_columns)
-                                   FROM ${move}.newcomers WHERE relation = ${code}.newcomer_name(_table)) THEN
+  ELSIF NOT _fires OR _altered OR (SELECT name <> _name FROM ${code}.newcomers_read WHERE id = _table)
+     OR (SELECT min(hashtext(columns)) <> hashtext(_columns) OR max(hashtext(columns)) <> hashtext(_columns)
+         FROM ${move}.newcomers WHERE relation = _name) THEN
     PERFORM ${code}.read_newcomer(_table, false);
   END IF;
 END $switchback$;
@@ -108,8 +113,8 @@ BEGIN
   IF row_security_active(_table) THEN
     RETURN;
   END IF;
-  INSERT INTO ${code}.newcomers_read AS noted SELECT _table, form, _awaits_trigger FROM ${code}.newcomer_form(_table)
-  ON CONFLICT (id) DO UPDATE SET form = excluded.form, awaits_trigger = noted.awaits_trigger OR excluded.awaits_trigger;
+  INSERT INTO ${code}.newcomers_read VALUES (_table, _name, _awaits_trigger)
+  ON CONFLICT (id) DO UPDATE SET name = excluded.name, awaits_trigger = excluded.awaits_trigger;
   EXECUTE format($sql$
     WITH differing AS MATERIALIZED (
       SELECT id, content FROM (SELECT *, row_number() OVER (PARTITION BY columns, content) FROM %1$s WHERE relation = $1) kept
@@ -151,6 +156,8 @@ BEGIN
     _name := (SELECT min(relation) FROM ${move}.newcomers WHERE relation > _name);
     EXIT WHEN _name IS NULL;
     CONTINUE WHEN to_regclass(_name) IS NOT NULL AND coalesce(pg_partition_root(to_regclass(_name)) = to_regclass(_name), true);
+    -- It was renamed past the port. A disk that has it under this name must not take that for the deletion of its rows.
+    CONTINUE WHEN EXISTS (SELECT FROM ${code}.newcomers_read r JOIN pg_class c ON c.oid = r.id WHERE r.name = _name AND ${code}.newcomer_name(r.id) <> _name);
     WITH gone AS (DELETE FROM ${move}.newcomers WHERE relation = _name RETURNING id) SELECT array_agg(id) INTO _ids FROM gone;
     PERFORM ${code}.post_newcomers(_ids);
   END LOOP;

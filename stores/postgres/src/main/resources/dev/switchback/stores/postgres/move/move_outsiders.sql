@@ -78,18 +78,16 @@ BEGIN
     ORDER BY c.oid;
 END $switchback$;
 
--- After a procedure that has committed by itself, when nothing tells any more what it has used. It gives no table the trigger, which
--- would refuse the direct writers of one that the port has never written.
-CREATE FUNCTION ${code}.keep_all_outsiders() RETURNS void LANGUAGE plpgsql AS $switchback$
+-- After a procedure that has committed by itself, when no lock tells any more what it has used. _forms are from before it.
+CREATE FUNCTION ${code}.keep_outsiders_since(_forms text) RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
   _due regclass[];
 BEGIN
   PERFORM pg_advisory_xact_lock_shared(${structureLock});
-  _due := ARRAY(SELECT t FROM ${code}.new_tables() t, ${code}.newcomer_form(t) f
-                WHERE NOT has_trigger OR NOT EXISTS (SELECT FROM ${code}.newcomers_read r WHERE (r.id, r.form) = (t, f.form)) ORDER BY 1);
+  _due := ARRAY(SELECT t FROM ${code}.new_tables() t WHERE strpos(_forms, ${code}.newcomer_form(t)) = 0 ORDER BY 1);
   IF _due <> '{}' THEN
     EXECUTE format('LOCK %s IN ACCESS SHARE MODE', array_to_string(_due, ', '));
-    PERFORM ${code}.read_newcomer(t, false) FROM unnest(_due) t;
+    PERFORM ${code}.keep_newcomer(t, true) FROM unnest(_due) t;
   END IF;
   IF EXISTS (SELECT FROM ${code}.valid_fences WHERE authority) THEN
     PERFORM ${code}.forget_gone_newcomers();
@@ -99,48 +97,28 @@ BEGIN
   END IF;
 END $switchback$;
 
--- For an agent's look: what no commit on the port could do, or would have heard of. More at once would hold up the port's SQL unasked.
-CREATE FUNCTION ${code}.tend_newcomers(_may_have_any boolean) RETURNS void LANGUAGE plpgsql ${pinned} SET lock_timeout = '100ms' AS $switchback$
+-- For an agent's look: gives the trigger to the tables whose writers overlapped.
+CREATE FUNCTION ${code}.tend_newcomers() RETURNS void LANGUAGE plpgsql ${pinned} SET lock_timeout = '100ms' AS $switchback$
 DECLARE
-  _most_bytes CONSTANT integer := 1024 * 1024;
   _table regclass;
-  _state record;
-  _changed boolean;
-  _read_bytes numeric := 0;
 BEGIN
-  IF NOT (_may_have_any OR EXISTS (SELECT FROM ${code}.newcomers_read)) OR NOT EXISTS (SELECT FROM ${code}.valid_fences WHERE authority) THEN
-    RETURN;
-  END IF;
-  PERFORM pg_advisory_xact_lock_shared(${structureLock}), pg_advisory_xact_lock_shared(${fenceLock});
-  DELETE FROM ${code}.newcomers_read WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = id);
-  _changed := FOUND;
-  FOR _table IN SELECT t FROM ${code}.new_tables() t ORDER BY random() LOOP
-    EXIT WHEN _read_bytes >= _most_bytes;
+  FOR _table IN SELECT id FROM ${code}.newcomers_read WHERE awaits_trigger AND id IN (SELECT ${code}.new_tables()) ORDER BY 1 LOOP
     BEGIN
-      SELECT f.has_trigger, r.awaits_trigger, f.bytes,
-             f.bytes <= _most_bytes AND f.form IS DISTINCT FROM r.form AND NOT row_security_active(_table) AS is_due
-      INTO _state FROM ${code}.newcomer_form(_table) f LEFT JOIN ${code}.newcomers_read r ON r.id = _table;
-      IF _state.awaits_trigger OR _state.is_due AND _state.has_trigger THEN
-        EXECUTE format('LOCK %s IN SHARE ROW EXCLUSIVE MODE', _table);
-        PERFORM ${code}.keep_newcomer(_table, _state.is_due);
-        UPDATE ${code}.newcomers_read SET awaits_trigger = false WHERE id = _table;
-      ELSIF _state.is_due THEN
-        PERFORM ${code}.read_newcomer(_table, false);
-      END IF;
-      _changed := _changed OR _state.is_due;
-      _read_bytes := _read_bytes + CASE WHEN _state.is_due THEN _state.bytes ELSE 0 END;
+      PERFORM pg_advisory_xact_lock_shared(${structureLock}), pg_advisory_xact_lock_shared(${fenceLock});
+      EXECUTE format('LOCK %s IN SHARE ROW EXCLUSIVE MODE', _table);
+      PERFORM ${code}.keep_newcomer(_table, true);
     -- One table's trouble, such as an event trigger's refusal, must not fail the look.
     EXCEPTION WHEN OTHERS THEN
       NULL;
     END;
   END LOOP;
-  PERFORM ${code}.forget_gone_newcomers() WHERE _changed;
-EXCEPTION WHEN lock_not_available OR SQLSTATE 'SB421' THEN
-  NULL;
 END $switchback$;
 
+-- name: before_commits
+(SELECT concat(string_agg(${code}.newcomer_form(t), ' ')) FROM ${code}.new_tables() t)
+
 -- name: after_commits
-  PERFORM ${code}.keep_all_outsiders();
+  PERFORM ${code}.keep_outsiders_since(before);
 
 -- name: before_commit
   IF _writer IS NOT NULL THEN

@@ -119,11 +119,17 @@ ${packAhead}
   RETURN _writer;
 END $switchback$;
 
--- For a procedure that has committed by itself, and so past that function. This call is a transaction of its own.
-CREATE OR REPLACE FUNCTION ${sql}.after_commits() RETURNS void
+-- For a procedure that commits by itself, and so past that function. The second takes what the first gave. Each is a transaction of its own.
+CREATE OR REPLACE FUNCTION ${sql}.before_commits() RETURNS text
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $switchback$
 BEGIN
-${keepAllOutsiders}
+  RETURN ${formsOfOutsiders};
+END $switchback$;
+
+CREATE OR REPLACE FUNCTION ${sql}.after_commits(before text) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $switchback$
+BEGIN
+${keepOutsiders}
 END $switchback$;
 
 -- Whether the session may have read a write of these links that the new store lacks. Serializable writers that read the
@@ -159,7 +165,7 @@ BEGIN
   END LOOP;
   RETURN jsonb_build_object('links', jsonb_strip_nulls(_read));
 END $switchback$;
-GRANT EXECUTE ON FUNCTION ${sql}.enter, ${sql}.before_commit, ${sql}.after_commits, ${sql}.unsettled, ${sql}.neighbours,
+GRANT EXECUTE ON FUNCTION ${sql}.enter, ${sql}.before_commit, ${sql}.before_commits, ${sql}.after_commits, ${sql}.unsettled, ${sql}.neighbours,
   ${sql}.copies_read TO PUBLIC;
 
 -- Has the port settle the ticket after the commit. No setting of the client's hides an INFO.
