@@ -6742,7 +6742,7 @@ GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500 LOOP
   RETURN NULL;
 END $$;
 
-CREATE FUNCTION switchbacksql_employees.after_commits() RETURNS void
+CREATE FUNCTION switchbacksql_employees.after_commits(before text) RETURNS void
     LANGUAGE plpgsql SECURITY DEFINER
     SET search_path TO 'pg_catalog', 'pg_temp'
     AS $$
@@ -6777,6 +6777,14 @@ BEGIN
     PERFORM set_config('client_min_messages', 'warning', true) WHERE current_setting('client_min_messages') = 'error';
   END IF;
   RETURN _writer;
+END $$;
+
+CREATE FUNCTION switchbacksql_employees.before_commits() RETURNS text
+    LANGUAGE plpgsql SECURITY DEFINER
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    AS $$
+BEGIN
+  RETURN '';
 END $$;
 
 CREATE FUNCTION switchbacksql_employees.begin_step(unused text, placement text) RETURNS text
