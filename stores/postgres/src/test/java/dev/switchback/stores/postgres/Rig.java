@@ -294,6 +294,12 @@ final class Rig implements AutoCloseable {
         return this;
     }
 
+    /** From now on a step takes its locks in the order of that try. */
+    Rig atTry(int number) {
+        attempt = new LockAttempt(number, attempt.patience());
+        return this;
+    }
+
     Rig discard() {
         return removeNewTables().order(Stage.ACTIVE, null, layout);
     }

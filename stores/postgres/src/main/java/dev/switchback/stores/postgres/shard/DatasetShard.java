@@ -59,9 +59,15 @@ public record DatasetShard(Server server, Names names, Slicing slicing, int inde
     }
 
     /** The statement that locks them, or nothing if they come after the tables in this try. */
-    String sequencesFirst(List<String> sequences, LockAttempt attempt) {
-        String block =
-                names.template().with("sequences", Sql.textArray(sequences)).render("shard/locks#sequences");
+    private String sequencesFirst(List<String> sequences, LockAttempt attempt) {
+        return sequencesFirst(sequences, LockMode.WRITERS, attempt);
+    }
+
+    String sequencesFirst(List<String> sequences, LockMode mode, LockAttempt attempt) {
+        String block = names.template()
+                .with("sequences", Sql.textArray(sequences))
+                .with("stopsReaders", mode == LockMode.EVERYONE)
+                .render("shard/locks#sequences");
         return sequences.isEmpty() || attempt.number() / 2 % 2 == 0 ? "" : "DO " + Sql.literal(block);
     }
 

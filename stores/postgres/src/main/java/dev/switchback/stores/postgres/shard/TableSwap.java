@@ -157,7 +157,7 @@ record TableSwap(
     String firstLocks(DatasetShard datasetShard, LockAttempt attempt) {
         return ((attempt.number() + attempt.number() / 4) % 2 == 0 ? lockViews() : "")
                 + datasetShard.sequencesFirst(
-                        sequences.stream().map(Sequence::name).toList(), attempt);
+                        sequences.stream().map(Sequence::name).toList(), DatasetShard.LockMode.EVERYONE, attempt);
     }
 
     List<Dependent> dependents() {

@@ -19,16 +19,17 @@ END IF;
 PERFORM pg_advisory_xact_lock(${structureLock});
 
 -- name: sequences
--- LOCK takes no sequence, and this changes nothing. They share one wait, or a transaction that waits for an earlier one and holds a
--- later one would become a deadlock's victim.
+-- LOCK takes no sequence, and neither of these changes one. The first stops readers too, but unlike the second it writes no row of
+-- the catalog, which a swap would take for someone else's change. They share one wait, or a transaction that waits for an earlier one
+-- and holds a later one would become a deadlock's victim.
 DECLARE
   _s record;
   _until timestamptz := clock_timestamp() + current_setting('lock_timeout')::interval;
 BEGIN
-  FOR _s IN SELECT seqrelid::regclass AS id, seqcache FROM unnest(${sequences}) name JOIN pg_sequence ON seqrelid = to_regclass(name)
+  FOR _s IN SELECT seqrelid::regclass AS id, seqcache, relowner::regrole FROM unnest(${sequences}) name JOIN pg_sequence ON seqrelid = to_regclass(name)
             JOIN pg_class c ON c.oid = seqrelid AND pg_has_role(relowner, 'USAGE') LOOP
     PERFORM set_config('lock_timeout', greatest(1, ceil(1000 * extract(epoch FROM _until - clock_timestamp())))::text, true);
-    EXECUTE format('ALTER SEQUENCE %s CACHE %s', _s.id, _s.seqcache);
+    EXECUTE format('ALTER SEQUENCE %s ', _s.id) || CASE WHEN ${stopsReaders} THEN 'OWNER TO ' || _s.relowner ELSE 'CACHE ' || _s.seqcache END;
   END LOOP;
 END
 
