@@ -244,6 +244,26 @@ class RecoveryTest {
     }
 
     @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aSuspensionThatTheBackupLacksGoesOn() {
+        MoveScenario move = MoveScenario.verified();
+        State backup = move.rules.state;
+        move.leave.forEach(move::kill);
+        Epoch suspended = move.report()
+                .hear(Duration.ofSeconds(10))
+                .tick()
+                .settle()
+                .links()
+                .getFirst()
+                .epoch;
+
+        restore(move.rules, backup);
+        move.report().hear(Duration.ofSeconds(10)).tick().settle();
+
+        assertThat(move.rules.orders().shards().getFirst().epoch()).isGreaterThanOrEqualTo(suspended);
+    }
+
+    @Test
     void theStatementDetachesAMoveWhoseOldStoreIsAheadOfTheBackup() {
         MoveScenario move = MoveScenario.verified();
         State beforeCutover = move.rules.state;

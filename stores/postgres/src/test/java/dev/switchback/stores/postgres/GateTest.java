@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
@@ -249,6 +250,36 @@ class GateTest {
     @ExpectedToFail(withExceptions = AssertionError.class)
     void soDoesItsFourth() {
         assertThatCode(() -> settleBesideAStepsTry(3)).doesNotThrowAnyException();
+    }
+
+    @Test
+    void inANewStoreThatServesItKeepsTheNextTransactionFromTakingATable() throws Exception {
+        try (MoveRig move = MoveRig.ofGroup(
+                                "CREATE TABLE a (id int PRIMARY KEY, n int); CREATE TABLE b (id int PRIMARY KEY); INSERT INTO a VALUES (1)")
+                        .start()
+                        .fill()
+                        .cutOver();
+                PortSession reader = new PortSession(move.next.getFirst(), "next");
+                PortSession writer = new PortSession(move.next.getFirst(), "next")) {
+            Database next = move.next.getFirst();
+            move.stopAgent();
+            next.alter(
+                    Names.of(Fixtures.DATASET).template().fill("INSERT INTO ${code}.unfinished_keys DEFAULT VALUES"));
+            writer.enter();
+            reader.begin().run("TABLE b");
+
+            Future<?> step = CompletableFuture.runAsync(
+                    () -> move.side(false).fences().finishKeys(new LockAttempt(1, Duration.ofSeconds(20))),
+                    Thread::startVirtualThread);
+            awaitWaiters(next, 1, step);
+            FutureTask<?> write = new FutureTask<>(() -> writer.begin().run("UPDATE a SET n = 1; TABLE b; ROLLBACK"));
+            Thread.startVirtualThread(write);
+            awaitWaiters(next, 2, write);
+            reader.run("COMMIT");
+
+            step.get();
+            write.get();
+        }
     }
 
     private void settleBesideAStepsTry(int number) throws Exception {

@@ -8,8 +8,9 @@ LOCK TABLE ${tables} IN SHARE UPDATE EXCLUSIVE MODE;
 -- name: port_first
 -- While a move's old store serves, a transaction of the port's may hold tables and wait for our own calls to settle
 -- what it has read. The server cannot see that wait, so such transactions must end before those calls are shut out.
+-- In either store, a busy session's next transaction would also take one table and wait for another, at every try.
 IF to_regclass(${moveName} || '.fences') IS NOT NULL AND to_regproc(${codeName} || '.lock_gate') IS NOT NULL THEN
-  IF EXISTS (SELECT FROM ${move}.move m, ${move}.fences f WHERE m.is_old AND f.authority AND NOT f.alone) THEN
+  IF EXISTS (SELECT FROM ${move}.fences WHERE authority AND NOT alone) THEN
     PERFORM ${code}.lock_gate();
   END IF;
 END IF;
