@@ -11,7 +11,9 @@ import org.junit.jupiter.api.Test;
 
 /** The controllers have been upgraded, and the agents have yet to be. */
 class AgentUpgradeTest {
-    private static final int LAST_RELEASE = AgentCall.RELEASE - 1;
+    /** As the agents of 0.5 send it. They cannot work on a shard that has the present formats. */
+    private static final int LAST_RELEASE = 5;
+
     private static final Duration LIMIT = Duration.ofSeconds(15);
 
     private final MoveScenario move = MoveScenario.adopted()

@@ -1,0 +1,11 @@
+# The agents of 0.5 counted as upgraded
+
+**Found by** `RollingUpgradeIT.OfAMove.inTheWindow`, which failed once on a busy machine.
+
+**How it showed.** With one of two agents upgraded, `verify` ended at `mirror_unavailable`: "the schema has format 3, and this release knows only 1 to 2". The earlier agent had one of the links, and could not read the new store that the other had upgraded.
+
+**Cause.** The stored formats were raised for 0.6, and `AgentCall.RELEASE` was not. So the controllers did not put the upgraded agent first, and `detach_after` could have acted on an earlier agent's word. The unit test took the last release's number from the present one, so it could not notice.
+
+**Fix.** The number is 6.
+
+**Test.** `AgentUpgradeTest` now names the number that 0.5 sends, and failed without the fix.
