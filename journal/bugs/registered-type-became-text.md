@@ -29,6 +29,7 @@ A second tester (a model) showed that its answer then found nothing in `pg_enum`
 | So it did for a table's row type | Those are not listed, and were mapped only towards the server | They are mapped both ways once they are registered |
 | So it did on new connections, for a composite that was registered globally | Only questions with no other catalog were kept for the program | So is psycopg2's. psycopg 3 binds its own, and cannot be told from a driver that asks each time. |
 | asyncpg then failed for good on a table's row with an enum, a regression of the third fix | Its answer had the session's numbers, but the row was not known to hold any | That answer also tells which unlisted types do (`soHasATablesRowThatItHasLearntThere`) |
+| pgjdbc threw `Can't change resolved type`, and closed its connection | It declared a parameter by its first number, which was described by the one that it had looked up since | A declared number is given back (`aParameterIsDescribedByTheNumberThatItWasDeclaredWith`) |
 
 Renumbering every type that the session has met was not built: a driver that reads a composite's fields from `pg_attribute` expects the store's numbers inside it.
 

@@ -9,6 +9,7 @@ import dev.switchback.pgwire.Wire;
 import dev.switchback.pgwire.WireException;
 import dev.switchback.router.sql.Statement.Kind;
 import dev.switchback.router.sql.Transaction.Stage;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -43,6 +44,7 @@ final class Conversation implements Transactions.Host {
     private boolean forwardsRest;
     private boolean midResult;
     private @Nullable NumbersInValues renumbering;
+    private List<Integer> declaredTypes = List.of();
     private volatile boolean writesWhatStays;
 
     Conversation(Loop loop, SessionParts parts, BooleanSupplier clientHasRoom, Consumer<@Nullable Diagnostic> close) {
@@ -333,6 +335,11 @@ final class Conversation implements Transactions.Host {
     private void watchForTypeNumbers(Message message, Upstream server) {
         if (message.type() == Frontend.QUERY || message.type() == Frontend.BIND) {
             programTypes.watch(message, prepared.textOf(message), server);
+        } else if (message.type() == Frontend.DESCRIBE) {
+            List<Integer> declared = prepared.declaredTypesOf(message);
+            if (declared.stream().anyMatch(TypeNumbers::isUsers)) {
+                server.inTurn(() -> declaredTypes = declared, null);
+            }
         } else if (message.type() == Frontend.EXECUTE) {
             programTypes.watchRun(message, server);
             Supplier<@Nullable NumbersInValues> ofRows = prepared.renumberingOf(message);
@@ -345,6 +352,7 @@ final class Conversation implements Transactions.Host {
     private void endResult() {
         midResult = false;
         renumbering = null;
+        declaredTypes = List.of();
         programTypes.endResult();
     }
 
@@ -425,7 +433,10 @@ final class Conversation implements Transactions.Host {
                 }
                 hasNotice = true;
             }
-            case Backend.ROW_DESCRIPTION, Backend.PARAMETER_DESCRIPTION -> types.toClient(reply.type(), reply.body());
+            case Backend.ROW_DESCRIPTION, Backend.PARAMETER_DESCRIPTION -> {
+                types.toClient(reply.type(), reply.body(), declaredTypes);
+                declaredTypes = List.of();
+            }
             case Backend.DATA_ROW, Backend.COPY_DATA, Backend.FUNCTION_RESULT -> {
                 if (!midResult && transaction != null && transaction.hasRun) {
                     transaction.clearance.noteResult();

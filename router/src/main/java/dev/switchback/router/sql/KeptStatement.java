@@ -18,7 +18,7 @@ final class KeptStatement {
     final Statement statement;
     final CharSequence text;
     final TypeLookup lookup;
-    private final List<Integer> declaredTypes;
+    final List<Integer> declaredTypes;
 
     /** If SQL made it, SQL makes it again, so that the server lists it alike. */
     @Nullable

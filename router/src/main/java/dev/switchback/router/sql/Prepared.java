@@ -79,6 +79,13 @@ final class Prepared {
         return kept == null ? null : kept.text;
     }
 
+    /** The numbers that the client gave for the parameters of what this Describe is about. */
+    List<Integer> declaredTypesOf(Message describe) {
+        ByteBuf body = describe.body();
+        KeptStatement kept = Wire.readType(body) == Frontend.STATEMENT ? statements.get(Wire.readText(body)) : null;
+        return kept == null ? List.of() : kept.declaredTypes;
+    }
+
     /** The server refuses to prepare several. */
     private static Statement only(StatementCutter cutter) {
         StatementCutter.Piece first = cutter.next();

@@ -7,6 +7,7 @@ import io.netty.buffer.Unpooled;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -185,15 +186,22 @@ final class TypeNumbers {
         return isTaken || namesRegistered.contains(name) ? toClient(oid) : whereDescribed;
     }
 
-    /** Rewrites a RowDescription or a ParameterDescription in place. */
-    void toClient(char type, ByteBuf body) {
+    /**
+     * Rewrites a RowDescription or a ParameterDescription in place.
+     *
+     * @param declared the session may know a type by two numbers, and its driver expects the one that it gave for a parameter
+     */
+    void toClient(char type, ByteBuf body, List<Integer> declared) {
         boolean ofRows = type == Backend.ROW_DESCRIPTION;
-        for (int left = Wire.readCount(body); left > 0; left--) {
+        int count = Wire.readCount(body);
+        for (int at = 0; at < count; at++) {
             if (ofRows) {
                 Wire.skipText(body).setInt(body.readerIndex(), tables.toClient(Wire.readInt(body)));
                 body.skipBytes(BYTES_OF_PLACE);
             }
-            body.setInt(body.readerIndex(), toClient(Wire.readInt(body)));
+            int shown = toClient(Wire.readInt(body));
+            boolean isDeclared = !ofRows && at < declared.size() && isUsers(declared.get(at));
+            body.setInt(body.readerIndex() - Integer.BYTES, isDeclared ? declared.get(at) : shown);
             body.skipBytes(ofRows ? BYTES_AFTER_TYPE : 0);
         }
     }

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.util.PGobject;
 
 /** A driver goes on with the numbers of types that it met in another store. */
 class TypeNumbersTest extends PortFixture {
@@ -53,6 +54,23 @@ class TypeNumbersTest extends PortFixture {
                 assertThat(rows.next()).isTrue();
                 assertThat(rows.getObject(1)).isEqualTo("glad");
             }
+        }
+    }
+
+    @Test
+    void aParameterIsDescribedByTheNumberThatItWasDeclaredWith() throws SQLException {
+        PGobject glad = new PGobject();
+        glad.setType("mood");
+        glad.setValue("glad");
+        try (Connection connection = jdbc(port, "");
+                PreparedStatement select = connection.prepareStatement("SELECT 1 FROM moods WHERE mood = ?");
+                PreparedStatement lookUp = connection.prepareStatement("SELECT 1 FROM pg_type WHERE oid = ?")) {
+            select.setObject(1, glad);
+            cutOver();
+            lookUp.setInt(1, numberOf(store, "mood"));
+            lookUp.execute();
+
+            assertThat(select.getParameterMetaData().getParameterTypeName(1)).isEqualTo("mood");
         }
     }
 
