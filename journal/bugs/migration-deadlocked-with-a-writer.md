@@ -35,6 +35,8 @@ On a fleet, 24 blocks that locked, truncated or altered a table and then read it
 
 ## What is left
 Nothing is packed by the record API, direct SQL, a SERIALIZABLE writer (reading the outbox would fail its neighbours), or a transaction that no parcel holds.
+Testers (models) then showed that nothing is packed that is captured during the commit: a deferred trigger's write, and an insert into a table with no key. Check: `brk-deferred-trigger-deadlocks-with-lock`
+To pack at each such capture was weighed and not built, since a capture that comes before its change would send a record that is out of date.
 The copies are not used while a transaction spans links, or while the old store keeps added values for the new one.
 
 ## Cost
