@@ -28,3 +28,8 @@ The first form asked once, for 3 s. The test then failed at a load average of 30
 It was at first taken for gone, since waiting for it would undo what a detach is for. But that holds for an ordinary restart, and the controllers know when they have been recovered themselves.
 The agent now says that it got no answer, and goes on asking. Recovered controllers then keep the dataset in `recovering`, until that store answers or `--old-store-lost-nothing` is given.
 `RecoveryTest.aDetachedMoveWhoseOldServerRestartedTooWaitsForItsNewStoreOrTheStatement` shows both ways on. It costs one more command after such a recovery.
+
+## The cause of the failures under load
+The scenario failed once more on a busy machine, and the question to the new store was not to blame. An agent can look at the restored old store before it has the recovered controllers' orders.
+Under its lost orders it looks at both stores, and reports an old store that is alone, at the new store's later epoch. `RecoveryGate.stageOf` took "alone" for the detach that it knew, and the recovery leapt past the cutover, as in the first bug.
+Now a look that shows a mirror, at a lost epoch, never explains a detached move. `RecoveryTest.aLookUnderLostOrdersDoesNotPassARestoredDetachAsKnown` failed without that. The scenario's logs could not show that it went this way.

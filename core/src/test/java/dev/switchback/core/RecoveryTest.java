@@ -264,6 +264,20 @@ class RecoveryTest {
     }
 
     @Test
+    void aLookUnderLostOrdersDoesNotPassARestoredDetachAsKnown() {
+        MoveScenario move = MoveScenario.verified().run(MoveScenario.DETACH).settle();
+        State backup = move.rules.state;
+        move.run(MoveScenario.START).settle().run(MoveScenario.CUTOVER).settle();
+        move.links().forEach(link -> link.alone = true);
+        var underLostOrders = move.lookAtAll();
+
+        underLostOrders.forEach(restore(move.rules, backup)::deliver);
+
+        assertThat(move.rules.actions()).doesNotContain("reconciled");
+        assertThat(move.rules.refusal(MoveScenario.REMOVE)).contains("log_behind");
+    }
+
+    @Test
     void theStatementDetachesAMoveWhoseOldStoreIsAheadOfTheBackup() {
         MoveScenario move = MoveScenario.verified();
         State beforeCutover = move.rules.state;

@@ -133,7 +133,9 @@ public final class RecoveryGate {
         if (migration == null) {
             return Optional.of(Found.AS_KNOWN).filter(_ -> old && mirror == null);
         }
-        if (mirror != null && !mirror.layout().equals(migration.layoutId())) {
+        // Only orders that have attached a detached store again lead to a look at it, whatever disk the old server is
+        // on.
+        if (mirror != null && (!mirror.layout().equals(migration.layoutId()) || dataset.isIn(Stage.DETACHED))) {
             return Optional.empty();
         }
         boolean alone = facts.move() == null ? mirror == null : facts.move().alone();
