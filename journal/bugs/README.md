@@ -315,9 +315,12 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 - [A group's `amend` refuses a foreign key that is added again under its name](amend-refuses-a-remade-foreign-key.md)
 - [In a move, `amend` refused a new index of a partitioned table](amend-refuses-partitioned-index.md)
 - [`amend` took from the serving store the rights that a restore had left out of the other](amend-spread-a-restores-rights.md)
+- [Searches stayed at 503 after a partition had come or gone in a move](amended-partitions-stopped-searches.md)
 - [After an amendment, a partitioned table's foreign key barred cutover](amendment-listed-a-key-twice.md)
 - [The port refused `AND CHAIN`](and-chain-was-refused.md)
 - [A partition that another role had made stopped every search](another-roles-partition-stopped-searches.md)
+- [A move to another sort order only warned](another-sort-order-only-warned.md)
+- [One busy session kept a step in a new store from ever getting its locks](busy-session-starved-a-new-stores-step.md)
 - [A cancel was lost while a large parameter waited at the gate](cancel-lost-at-the-gate.md)
 - [A change of voters did not end](change-of-voters-did-not-end.md)
 - [A session with an earlier password failed every request after cutover](changed-password-stranded-sessions.md)
@@ -338,9 +341,13 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 - [A direct search can skip a shut alias](direct-search-skips-a-shut-alias.md)
 - [A disk from before a detach served without the writes since](disk-from-before-a-detach-served.md)
 - [A draft was refused beside a check that is NOT ENFORCED](draft-refused-beside-unenforced-check.md)
+- [Writers that draw their ids first starved a swap](drawn-ids-starved-a-swap.md)
+- [A guard against DROP barred the rollback of a table with an identity](drop-guard-bars-identity-rollback.md)
 - [A dropped foreign key went on deleting rows](dropped-key-still-cascades.md)
 - [Each routed write searched every partition for triggers](each-write-searched-every-partition.md)
+- [The agents of 0.5 counted as upgraded](earlier-agents-counted-as-upgraded.md)
 - [A disk from before `amend` brought deleted rows back, in both stores](earlier-disk-owed-outdated-rows.md)
+- [A disk from before a detach served unasked in three more cases](earlier-disk-served-before-the-catch-up.md)
 - [An emptied new store was never filled again](emptied-new-store-lacked-what-it-had.md)
 - [A step that kept waiting was not shown in `status`](endless-wait-was-not-shown.md)
 - [Two everyday plans were refused by rules that were meant for others](everyday-plans-that-were-refused.md)
@@ -360,17 +367,24 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 - [One huge document stopped its shard's part of an index](huge-document-stopped-an-index.md)
 - [A new shard that hung held up the copy to the others](hung-shard-held-up-the-copy.md)
 - [A swap made an identity's sequence anew](identity-sequence-made-anew.md)
+- [A rollback set an identity's sequence back, or failed on its limits](identity-set-back-by-a-rollback.md)
+- [A statement that asyncpg had only prepared held up a handoff](idle-prepare-held-up-handoff.md)
 - [Behind a pooler, an index that outlasted the role's time limit was never built](index-behind-a-pooler.md)
 - [A row whose key does not read back was never carried](key-that-prints-inexactly.md)
 - [Large commits ended a router, and a long script got `53200`](large-messages-outgrew-their-count.md)
 - [A trigger that wrote after ours made one step of two statements](late-trigger-joined-two-statements.md)
 - [`Switchback-Layout` gave a layout's number](layout-named-by-its-number.md)
+- [A leader with no majority kept the lead while requests came](leader-without-majority-kept-the-lead.md)
 - [A list shows the ETags from before an amendment](list-behind-an-amendment.md)
 - [The SQL port let a listed role in with no TLS, and believed any store](listed-role-needed-no-tls.md)
+- [A split's rollback left a load that began while it waited for its lock](load-during-a-splits-last-wait.md)
 - [A move's rollback left a load behind if the new store was not serving](load-left-by-a-closed-store.md)
+- [A rollback did not end after a load that traded many unique values](load-of-traded-values-never-arrived.md)
 - [Searches missed a load or a replaced partition in a move's new store](loads-in-the-new-store-unsearched.md)
+- [The port acknowledged a lone write whose wait for the standby was cancelled](lone-write-missed-cancelled-wait.md)
 - [A look waited for a materialized view's refresh](look-waited-for-a-refresh.md)
 - [A lost commit by a result set or COPY was said to have had no effect](lost-commit-by-result-set-or-copy.md)
+- [A commit that lost its holder was completed without its notifications](lost-commit-dropped-its-notifications.md)
 - [In a merge, a lost commit let a second transaction pass its row locks](lost-commit-freed-another-links-locks.md)
 - [Twelve links overloaded a server that carried the same writes from one](many-links-overloaded-one-server.md)
 - [Materialized views went back after a restore, a detach or a failed refresh](materialized-views-went-back.md)
@@ -384,9 +398,12 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 - [A new table's foreign key locked a table outside the dataset](new-key-locked-its-parent.md)
 - [A new shard drew ids that belong on another](new-shard-drew-others-ids.md)
 - [Searches missed what DDL changed in a move's new store](new-store-changed-unsearched.md)
+- [A new table that was made past the port lost a procedure's rows, and its first writers deadlocked](new-table-made-past-the-port.md)
 - [A split's new table was closed to the application](new-table-was-not-the-applications.md)
 - [A migration's rows in a new table were lost with the old disk](new-tables-had-one-copy.md)
+- [A trigger that was added during a move kept a restored old store closed](new-trigger-fired-in-a-readmit.md)
 - [One lookup renumbered every type](one-lookup-renumbered-every-type.md)
+- [Another dataset's session passed four of a move's guards](other-sessions-passed-a-moves-guards.md)
 - [Our types kept an application from dropping its enum](our-types-held-an-enum.md)
 - [In a reshard, pools that followed the manual could not reach their keys](part-names-read-three-ways.md)
 - [After cutover, `amend` refused any group with a partitioned table's foreign key](partitioned-key-taken-for-new.md)
@@ -395,12 +412,18 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 - [Differences between the port and a server for which no fix was found](port-differences-that-stay.md)
 - [A prepared statement was another statement after a handoff](prepared-statement-changed-at-a-handoff.md)
 - [`readdress` ended the port's sessions](readdress-ended-sessions.md)
+- [A reader kept a restored old store closed, if a new table had a foreign key](reader-kept-restored-store-closed.md)
 - [A function that only read ended its session at a handoff](reading-function-ended-its-session.md)
 - [A restored old store never took back a value that had cascaded and was used again](readmit-stuck-on-a-reused-code.md)
 - [A restored old store never took back many rows that refer to each other](readmit-stuck-on-mutual-keys.md)
+- [Controllers that are restored during a suspension stop routed traffic](recovery-forgot-a-suspension.md)
+- [A refresh was forgotten in a dataset that was adopted after a recovery](refresh-lost-after-a-recovery.md)
 - [A commit that was refused kept its settings](refused-commit-kept-its-settings.md)
 - [A commit that was refused had notified](refused-commit-notified.md)
 - [A type that a session had registered became text after a handoff](registered-type-became-text.md)
+- [A move's `rollback --all` failed writers whose snapshot was from before it](removal-failed-earlier-snapshots.md)
+- [A rename or a generated column barred the way back](renames-bar-the-way-back.md)
+- [A report on the port got 25001 for its `SET TRANSACTION`](report-had-its-snapshot-too-early.md)
 - [A read-only report held up cutover](report-held-up-cutover.md)
 - [A request overtook the news of a detach](request-overtook-the-routes.md)
 - [A revoked token came back after a restart, or at a controller with no leader](restarted-nodes-forget-revocations.md)
@@ -412,6 +435,7 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 - [A restored detach passed over a later cutover](restored-detach-passed-over-the-new-store.md)
 - [A restored new store that was being read gave up its cutover](restored-new-store-gave-up-its-cutover.md)
 - [A restored server opened one link before the others had their records back](restored-server-opened-one-link-early.md)
+- [A group's restored old store could not take an amendment that had brought tables or sequences](restored-store-could-not-take-its-annex.md)
 - [Through the port, a rewritten table looked empty](rewritten-table-looked-empty.md)
 - [`rollback --all` after cutover ended open transactions](rollback-all-cut-open-transactions.md)
 - [`rollback --all` emptied added columns and reverted rules](rollback-all-loses-late-changes.md)
@@ -433,11 +457,13 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 - [After a handoff or a restart, a session went on as another tenant](session-went-on-as-another-tenant.md)
 - [A rollback undid `setval`, and numbers repeated](set-sequences-were-undone.md)
 - [After cutover, one client's write excused another's from a deferred key](shared-commit-excused-a-key-that-stays.md)
+- [A gate that was shut anyway hid an outage](shut-gate-hid-an-outage.md)
 - [A query that the server had skipped was never answered](skipped-query-never-answered.md)
 - [A slow controller's canary stopped all SQL](slow-census-split-every-link.md)
 - [A slow login made a plan ask for a setting that it could have read](slow-login-hid-a-setting.md)
 - [A prepared commit whose landing took over a second could never commit](slow-prepared-commit-given-up.md)
 - [The slow reader's test waited for a rollback that its own client held up](slow-readers-test-waited-for-a-rollback.md)
+- [Each commit above READ COMMITTED was compiled, and a cutover under load never ended](snapshot-commits-were-compiled.md)
 - [After cutover, triggers did not do what the foreign keys would](stand-ins-were-not-the-keys.md)
 - [A move's start failed writers whose snapshot was from before it](start-failed-earlier-snapshots.md)
 - [`status` and the console told the operator what they could not know](status-calls-open-what-it-cannot-see.md)
@@ -462,11 +488,15 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 - [After a handoff, a type's number led nowhere](type-number-led-nowhere.md)
 - [A move passed an earlier extension, another foreign table and other `lc_*` settings](unlike-extensions-and-formats.md)
 - [An unrelated table's key capped a group's sequence](unrelated-key-capped-a-sequence.md)
+- [Numbers of the last second repeated after a failover or a restore](untold-numbers-repeated.md)
+- [After a handoff, pgjdbc's `updateRow` wrote another column](update-row-wrote-another-column.md)
+- [An upgrade takes a partition's new default and a changed aggregate as carried](upgrade-forgets-partition-default.md)
 - [An upgrade kept the seal's secret, which any role could have learned](upgrade-keeps-leaked-pass.md)
 - [An upgrade skipped a detached move, and stuck in a contract that 0.4 had begun](upgrade-skipped-a-store-that-served-alone.md)
 - [After cutover the seal failed some valid transactions](valid-commits-refused-by-the-seal.md)
 - [A `varchar`'s `IN (...)` looked changed](varchar-list-looks-changed.md)
 - [A variable named temp ended idle sessions at a restart](variable-named-temp-ended-sessions.md)
+- [A materialized view was refreshed before one that it reads](view-refreshed-before-what-it-reads.md)
 - [A materialized view showed earlier rows after cutover](view-refreshed-beside-misfit.md)
 - [Wide prepared statements filled the router](wide-statements-filled-the-router.md)
 - [Ordinary changes in the window barred the rollback of a swapped name](window-changes-barred-a-rollback.md)
