@@ -148,7 +148,11 @@ public final class SearchLoad implements AutoCloseable {
     public void checkpoint(String index, LongSupplier owedUntil) {
         SearchServer server = SearchServer.of(fleet);
         long drained = Long.MAX_VALUE;
-        if (server.indexes(ExpectedDocuments.INDEX + "-*").size() > 1) {
+        // An agent that is killed during a rehearsal leaves its scratch index, which is no layout.
+        long layouts = server.indexes(ExpectedDocuments.INDEX + "-*").stream()
+                .filter(name -> !name.contains("-switchback-rehearsal-"))
+                .count();
+        if (layouts > 1) {
             if (queuedRebuild != null) {
                 drained = queuedRebuild.stream()
                         .mapToLong(layout -> drain("?layout=" + layout))

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Until amend, anyone may write a moving group's new table, and its rows have two copies. */
 class NewcomerTablesTest {
@@ -238,6 +239,17 @@ class NewcomerTablesTest {
             commit("SET LOCAL lock_timeout = '5s'; INSERT INTO event VALUES (1)");
         }
         awaitInOldStore("SELECT count(*) FROM pg_trigger WHERE tgrelid = 'event'::regclass", "1");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void whatIsWrittenOnlyPastThePortGetsItsSecondCopyToo() throws SQLException {
+        rig.old.alter("CREATE TABLE seed (n int)");
+        Database.Backup earlier = rig.backUp(rig.old);
+        rig.old.alter("INSERT INTO seed VALUES (7); SELECT pg_stat_force_next_flush()");
+        rig.verify().awaitEntries(0);
+
+        assertThat(rig.restore(earlier).old.texts("TABLE seed")).containsExactly("7");
     }
 
     @Test
