@@ -11,6 +11,7 @@ import dev.switchback.protocol.operator.CommandReply;
 import dev.switchback.protocol.operator.CommandRequest;
 import dev.switchback.protocol.operator.Overview;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -50,18 +51,7 @@ class AccessTest {
             assertThat(status(http, trio, Role.VIEWER, "GET", ClusterStatus.PATH, "x".repeat(9 << 20)))
                     .isEqualTo(200);
 
-            URI first = trio.urls().getFirst();
-            try (Socket slow = new Socket(first.getHost(), first.getPort())) {
-                slow.getOutputStream()
-                        .write("POST %s HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
-                                .formatted(CommandRequest.PATH, secretOf(Role.OPERATOR), 8 << 20)
-                                .getBytes(StandardCharsets.UTF_8));
-                Trio.eventually(
-                        () -> statusOnce(http, trio, Role.OPERATOR, "POST", CommandRequest.PATH, " ".repeat(8 << 20)),
-                        status -> status == 503);
-                assertThat(status(http, trio, Role.VIEWER, "GET", Overview.PATH, ""))
-                        .isEqualTo(200);
-            }
+            Trio.eventually(() -> statusBesideASlowUpload(http, trio), status -> status == 503);
             assertThat(status(http, trio, Role.OPERATOR, "POST", CommandRequest.PATH, "x".repeat(8 << 20)))
                     .isEqualTo(400);
 
@@ -71,6 +61,23 @@ class AccessTest {
                     () -> trio.only(0).get(Overview.PATH, Overview.class, Trio.PATIENCE), seen -> !seen.inTouch());
             assertThat(statusOnce(http, trio, Role.VIEWER, "GET", Overview.PATH, ""))
                     .isEqualTo(503);
+        }
+    }
+
+    /** Whichever upload comes second is refused, so each try needs a slow one of its own. Another token is served meanwhile. */
+    private static int statusBesideASlowUpload(HttpClient http, Trio trio) {
+        URI first = trio.urls().getFirst();
+        try (Socket slow = new Socket(first.getHost(), first.getPort())) {
+            slow.getOutputStream()
+                    .write("POST %s HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
+                            .formatted(CommandRequest.PATH, secretOf(Role.OPERATOR), 8 << 20)
+                            .getBytes(StandardCharsets.UTF_8));
+            int status = statusOnce(http, trio, Role.OPERATOR, "POST", CommandRequest.PATH, " ".repeat(8 << 20));
+            assertThat(status(http, trio, Role.VIEWER, "GET", Overview.PATH, ""))
+                    .isEqualTo(200);
+            return status;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
