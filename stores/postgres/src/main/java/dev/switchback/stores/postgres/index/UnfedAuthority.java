@@ -7,9 +7,9 @@ import dev.switchback.stores.postgres.catalog.QueryDescriber;
 import dev.switchback.stores.postgres.catalog.SearchPath;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.codegen.capture.AttachedPartitions;
+import dev.switchback.stores.postgres.codegen.move.MoveCode;
 import dev.switchback.stores.postgres.jdbc.Server;
 import dev.switchback.stores.postgres.jdbc.Session;
-import dev.switchback.stores.postgres.move.PostgresLoads;
 import dev.switchback.stores.postgres.sql.Names;
 import java.util.List;
 import java.util.Optional;
@@ -30,7 +30,13 @@ public final class UnfedAuthority {
                         .render("index/feed_sources#reads_as_mirrored"))
                 && !(session.hasRelation(names.code() + ".owed")
                         && session.isTrue(names.template().render("index/feed_sources#owes_arrivals")))
-                && !PostgresLoads.areKnownToBeUncarried(session, names);
+                && !hasUncarriedLoads(session, names);
+    }
+
+    /** In any link of the store. What an upgrade only presumes does not count. */
+    private static boolean hasUncarriedLoads(Session session, Names names) {
+        return session.hasRelation(names.code() + ".loads_presumed")
+                && session.isTrue(MoveCode.withLoads(names.template()).render("move/move_loads#known_to_be_uncarried"));
     }
 
     /** The fields are the feeding shard's, since only a shard with a feed shows them as a document reads them. */

@@ -84,12 +84,6 @@ public record PostgresLoads(DatasetShard datasetShard, int link) implements Load
         }
     }
 
-    /** For any link of the store. What an upgrade only presumes does not count. */
-    public static boolean areKnownToBeUncarried(Session session, Names names) {
-        return session.hasRelation(names.code() + ".loads_presumed")
-                && session.isTrue(MoveCode.withLoads(names.template()).render("move/move_loads#known_to_be_uncarried"));
-    }
-
     private boolean areWatched(Session session) {
         return areWatched(session, datasetShard.names());
     }
