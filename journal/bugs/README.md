@@ -480,7 +480,9 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 - [Tables with no key got false audit rows, deadlocked, or took no write](tables-with-no-key.md)
 - [A terminated statement ran again in the next store](terminated-statement-ran-again.md)
 - [A third writer finds the deadlock between two layouts](third-writer-finds-the-deadlock.md)
+- [Three tests raced their own set-up](three-tests-raced-their-own-set-up.md)
 - [Torture took PostgreSQL's own rule for a loss](torture-blamed-us-for-a-rewrite.md)
+- [Torture took a scratch index for a rebuild](torture-counted-a-scratch-index.md)
 - [Torture took a retyped column's default for lost](torture-missed-a-retyped-default.md)
 - [A group's `TRUNCATE` made a cutover go back](truncate-declines-cutover.md)
 - [A test of twenty writes to one record found none served](twenty-writes-and-none-served.md)
