@@ -382,6 +382,21 @@ final class MoveRig implements AutoCloseable {
         return beginReadmit();
     }
 
+    /** As the controllers do, it gives a further readmit if a store has begun another run than the last one named. */
+    void readmitUntilOpen() {
+        readmit();
+        while (!awaitOpenOrAnotherRun().equals(boots.getFirst())) {
+            beginReadmit();
+        }
+    }
+
+    /** Waits for either, and gives the run. */
+    private String awaitOpenOrAnotherRun() {
+        awaitFacts(facts -> !facts.boot().equals(boots.getFirst())
+                || facts.routes().stream().allMatch(new Route(epoch, authority)::equals));
+        return reports.getFirst().facts().boot();
+    }
+
     MoveRig beginReadmit() {
         boots = reports.stream().map(report -> report.facts().boot()).toList();
         oldRun = "";

@@ -89,7 +89,7 @@ class MoveWayBackTest {
 
             rig.beginHandoff(true);
             if (width > 0) {
-                rig.readmit();
+                rig.readmitUntilOpen();
             }
 
             assertThat(rig.awaitRoutes().old.texts("SELECT DISTINCT id + code FROM items"))
