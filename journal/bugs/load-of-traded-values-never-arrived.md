@@ -30,3 +30,8 @@ A transaction that mends a load can hold 20,000 records, where it held 5,000.
 With only the halving bounded, 21,000 rows still took over 120 s. Each landing tried the whole backlog again, and the last pass gave each row a spare value. It now tries deleting and inserting first.
 
 Values that were traded between links are refused by name, since that cannot be told from a duplicate between two new shards, and a readmit would close the link for one of those. `rollback --all` is a detach, and has no readmit to ask for.
+
+## A failure of its test
+`MoveWayBackTest.aTradeOfManyUniqueValuesArrivesByAReadmitIfNoTransactionHoldsIt` failed once in CI. Its last report had the readmit's orders, and no readmit begun.
+By the code, the agent had asked for a readmit twice, and each request begins a new run, so the rig's only readmit named a run that was gone. The controllers give one for each run, and now the rig does too. The test asserts what it did.
+The second request was not seen or provoked. The test passed three times afterwards.
