@@ -23,6 +23,10 @@ public record StoredSchema(String name, String formatTable, List<List<String>> u
 
     private static final List<String> TO_SHARD_3 = List.of("shard_3_told_types");
 
+    private static final List<String> TO_SHARD_4 = List.of(
+            // One step a line, in the order in which they run.
+            );
+
     private static final List<String> TO_MOVE_2 = List.of(
             // One step a line, in the order in which they run.
             "move_2_gathered",
@@ -44,12 +48,16 @@ public record StoredSchema(String name, String formatTable, List<List<String>> u
             "move_3_newcomers",
             "move_3_partitions");
 
+    private static final List<String> TO_MOVE_4 = List.of(
+            // One step a line, in the order in which they run.
+            );
+
     public static StoredSchema ofShard(Names names) {
-        return new StoredSchema(names.state(), "state", List.of(TO_SHARD_2, TO_SHARD_3));
+        return new StoredSchema(names.state(), "state", List.of(TO_SHARD_2, TO_SHARD_3, TO_SHARD_4));
     }
 
     public static StoredSchema ofMove(Names names) {
-        return new StoredSchema(names.move(), "move", List.of(TO_MOVE_2, TO_MOVE_3));
+        return new StoredSchema(names.move(), "move", List.of(TO_MOVE_2, TO_MOVE_3, TO_MOVE_4));
     }
 
     public int currentFormat() {
@@ -69,11 +77,12 @@ public record StoredSchema(String name, String formatTable, List<List<String>> u
 
     /** Traffic goes on until the transaction's last statements, so a step must lock no table that it uses. */
     public void upgrade(Session session, SqlTemplate template) {
-        List<String> steps = upgrades.stream()
-                .skip(format(session) - FIRST_FORMAT)
-                .flatMap(List::stream)
-                .toList();
-        if (!steps.isEmpty()) {
+        int format = format(session);
+        if (format < currentFormat()) {
+            List<String> steps = upgrades.stream()
+                    .skip(format - FIRST_FORMAT)
+                    .flatMap(List::stream)
+                    .toList();
             session.execute(Sql.lines(steps, step -> template.render("schema/" + step)) + "\nUPDATE " + name + "."
                     + formatTable + " SET format = " + currentFormat());
         }
