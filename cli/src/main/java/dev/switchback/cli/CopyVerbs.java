@@ -3,6 +3,8 @@ package dev.switchback.cli;
 import dev.switchback.cli.files.AnyPlanFile;
 import dev.switchback.cli.files.IndexPlanFile;
 import dev.switchback.cli.files.PlanFile;
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.CommandReply;
 import dev.switchback.protocol.operator.MigrationStatus;
@@ -60,7 +62,22 @@ final class CopyVerbs {
 
         @Override
         CommandReply commit(Command command) {
-            return drafted == null ? super.commit(command) : drafted.start(this, () -> super.commit(command));
+            return drafted == null ? commitAfresh(command) : drafted.start(this, () -> super.commit(command));
+        }
+
+        /** A detached move that cannot be attached again, since too early a release began it, is removed first. */
+        private CommandReply commitAfresh(Command command) {
+            try {
+                return super.commit(command);
+            } catch (ProblemException refusal) {
+                if (!refusal.problem().code().equals(Blocker.EARLIER_RELEASE)) {
+                    throw refusal;
+                }
+                output().note(super.commit(new Command.Rollback(migration, true, false, false, false, false))
+                        .message());
+                new Waiting(this, null).untilAtRest(this::look);
+                return super.commit(command);
+            }
         }
 
         /** No gate of the start can be asked before the adoption. */

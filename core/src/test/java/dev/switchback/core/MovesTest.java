@@ -12,21 +12,16 @@ import static dev.switchback.core.MoveScenario.START;
 import static dev.switchback.core.Scenario.codes;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.switchback.core.decision.Findings;
 import dev.switchback.core.decision.Input;
 import dev.switchback.core.decision.Outcome;
 import dev.switchback.core.migration.Detaches;
-import dev.switchback.core.state.State;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
-import dev.switchback.protocol.Json;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.operator.Command;
-import dev.switchback.protocol.operator.CommandRequest;
 import dev.switchback.protocol.operator.MigrationStatus;
 import dev.switchback.protocol.operator.MigrationStatus.Phase;
 import dev.switchback.protocol.orders.DatasetOrders;
-import dev.switchback.protocol.orders.Inspection;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.ShardOrders;
 import dev.switchback.protocol.orders.ShardReport;
@@ -85,23 +80,6 @@ class MovesTest {
 
         assertThat(move.rules.refusal(new Command.Cutover(MOVE, 50))).containsExactly("no_canary");
         assertThat(move.rules.reply(CUTOVER).changed()).isTrue();
-    }
-
-    @Test
-    void aMoveThatAnEarlierReleaseBeganGetsNoCanaryUntilAmendHasCheckedItsTriggers() {
-        MoveScenario move = MoveScenario.verified();
-        String stored = Json.text(move.rules.state).replace(",\"surveyed\":true", "");
-        move.rules.state = Json.read(stored, State.class);
-        Command canary = new Command.Cutover(MOVE, 50);
-        assertThat(move.rules.refusal(canary)).containsExactly("no_canary");
-
-        CommandRequest amend = move.rules.request(new Command.Amend(MOVE, null));
-        Outcome.InspectAmendment question = (Outcome.InspectAmendment) move.rules.input(new Input.Operate(amend, null));
-        Inspection.Amended nothing =
-                new Inspection.Amended(question.inspection().next(), "{}", List.of(), 0);
-        move.rules.input(new Input.Operate(amend, Findings.ofAmendment(question, nothing)));
-
-        assertThat(move.rules.reply(canary).changed()).isTrue();
     }
 
     @Test

@@ -15,6 +15,9 @@ public record Blocker(String code, String message, List<String> keys, String nex
     /** A store has been through a step that the controllers know nothing of. */
     public static final String LOG_BEHIND = "log_behind";
 
+    /** The move was begun by a release whose moves are not carried on. */
+    public static final String EARLIER_RELEASE = "earlier_release";
+
     /** Tables that share a name have yet to swap it. */
     public static final String RENAMING = "renaming";
 

@@ -65,7 +65,6 @@ public final class LinkWork implements ShardOrLink {
     private final DetachedStore detachedStore;
     private final IntFunction<Fences> oldFencesOfLink;
     private volatile boolean sequencesGathered;
-    private volatile String blocksRaisedIn = "";
     private final OutboxDedupe dedupe = new OutboxDedupe();
 
     public LinkWork(
@@ -410,11 +409,6 @@ public final class LinkWork implements ShardOrLink {
                 gatherSequences(orders);
             }
             return;
-        }
-        if (facts != null && orders.layout().holdsAGroup() && !facts.boot().equals(blocksRaisedIn)) {
-            // Also before a readmit, which cannot take a restored sequence past its cap.
-            ends.next().side().raiseLowBlocks();
-            blocksRaisedIn = facts.boot();
         }
         dedupe.runIfDue(facts == null || !facts.admitted() || trouble().isPresent(), this::thinOldOutbox);
         if (maySweepAlone) {

@@ -6,7 +6,6 @@ import dev.switchback.core.gates.Gates;
 import dev.switchback.core.gates.PortGate;
 import dev.switchback.core.query.Checks;
 import dev.switchback.core.query.Links;
-import dev.switchback.core.query.Next;
 import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.EndedMigration;
 import dev.switchback.core.state.Ending;
@@ -23,7 +22,6 @@ import dev.switchback.protocol.SliceId;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.routing.PortSessions;
-import dev.switchback.protocol.spec.MoveDesign;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +51,8 @@ public final class Handoffs {
                         done + " of " + dataset.slices() + " slices are already cut over", dataset.epoch());
             }
             if (wanted < dataset.slices() && dataset.moving()) {
-                Gates.require(againstACanary(migration));
+                Gates.require(
+                        Stream.ofNullable(migration.move().design().noCanary()).toList());
             }
             Map<Integer, Set<Integer>> buckets =
                     port.keepsLinksWhole() ? pickLinks(dataset, wanted) : pick(dataset, wanted - done);
@@ -74,18 +73,6 @@ public final class Handoffs {
             int total = done + buckets.values().stream().mapToInt(Set::size).sum();
             return Outcome.changed("cutting over to " + total + " of " + dataset.slices() + " slices", epoch);
         });
-    }
-
-    private static List<Blocker> againstACanary(Migration move) {
-        MoveDesign design = move.move().design();
-        if (design.surveyed() || design.noCanary() != null) {
-            return Stream.ofNullable(design.noCanary()).toList();
-        }
-        return List.of(Blocker.of(
-                "no_canary",
-                "an earlier release began " + move.name()
-                        + ", and did not prove that its triggers keep to their own records",
-                "have that checked: " + Next.amend(move.name()) + "; or cut over whole"));
     }
 
     public static Outcome rollback(Draft draft, Command.Rollback command, List<Integer> unreachable) {

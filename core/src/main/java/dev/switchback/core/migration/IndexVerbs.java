@@ -4,10 +4,8 @@ import dev.switchback.core.decision.Draft;
 import dev.switchback.core.decision.Outcome;
 import dev.switchback.core.gates.Gates;
 import dev.switchback.core.gates.Subject;
-import dev.switchback.core.query.AgentRanks;
 import dev.switchback.core.query.Checks;
 import dev.switchback.core.query.Next;
-import dev.switchback.core.state.Agent;
 import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.EndedIndexMigration;
 import dev.switchback.core.state.Event;
@@ -86,11 +84,6 @@ public final class IndexVerbs {
                 throw migrating(index);
             } else if (own == null) {
                 throw releasing(index);
-            } else if (!state.agents().values().stream().filter(Agent::live).allMatch(AgentRanks::isUpgraded)) {
-                throw ProblemException.refused(
-                        "dataset_indexed",
-                        "an agent of an earlier release could not feed the index " + index.name() + " in a move",
-                        "upgrade every agent first");
             } else if (own.layout().plan().whenDown() == WhenDown.WAIT) {
                 throw ProblemException.refused(
                         "dataset_indexed",

@@ -154,7 +154,7 @@ public final class MoveSuspensions {
                 || latest(state, dataset, SUSPEND).isPresent();
     }
 
-    private static Optional<String> latest(State state, Dataset dataset, String action) {
+    static Optional<String> latest(State state, Dataset dataset, String action) {
         Migration migration = dataset.running();
         return state.audit().changes().reversed().stream()
                 .filter(entry -> entry.action().equals(action)

@@ -1,6 +1,5 @@
 package dev.switchback.core.migration;
 
-import dev.switchback.core.cluster.Agents;
 import dev.switchback.core.decision.Draft;
 import dev.switchback.core.decision.Findings;
 import dev.switchback.core.decision.Outcome;
@@ -55,12 +54,6 @@ final class Reattachments {
                     message, draft.state().dataset(dataset.name()).epoch());
         }
         List<Blocker> blockers = Gates.health(dataset);
-        if (Agents.awaitUpgrade(draft.state())) {
-            blockers.add(Blocker.of(
-                    "agents_not_upgraded",
-                    "an earlier release's agents cannot catch a detached store up",
-                    "upgrade the agents"));
-        }
         blockers.addAll(Gates.unreported(Subject.of(dataset), link -> !Links.hasGoneBack(dataset, link)));
         Gates.require(blockers);
         Outcome.Question question = new Outcome.InspectReattach(
@@ -101,10 +94,7 @@ final class Reattachments {
         Migration.Detach detach = migration.detach();
         Migration.Detach.Then again = migration.detachAgain();
         List<String> held = dataset.namesOf(link -> Links.isHeld(dataset, link));
-        if (detach != null
-                && !held.isEmpty()
-                && !Agents.awaitUpgrade(draft.state())
-                && !mayLackWritesSince(detach, dataset, reports)) {
+        if (detach != null && !held.isEmpty() && !mayLackWritesSince(detach, dataset, reports)) {
             lift(draft, dataset, detach, held);
         } else if (again != null && held.isEmpty()) {
             Epoch epoch = Detaches.begin(draft, dataset, migration.withDrainFirst(true), again);

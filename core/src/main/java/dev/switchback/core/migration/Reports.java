@@ -55,6 +55,8 @@ public final class Reports {
             Optional.ofNullable(draft.state().datasets().get(before.name()))
                     .ifPresent(dataset ->
                             Reattachments.advance(draft, dataset, byDataset.getOrDefault(before.name(), List.of())));
+            Optional.ofNullable(draft.state().datasets().get(before.name()))
+                    .ifPresent(dataset -> EarlierMoves.giveBackIfDue(draft, dataset));
         }
         Moves.advance(draft);
     }

@@ -5,6 +5,7 @@ import dev.switchback.core.gates.Ladder;
 import dev.switchback.core.gates.Subject;
 import dev.switchback.core.migration.Contracts;
 import dev.switchback.core.migration.Detaches;
+import dev.switchback.core.migration.EarlierMoves;
 import dev.switchback.core.migration.MoveSuspensions;
 import dev.switchback.core.query.Links;
 import dev.switchback.core.query.Next;
@@ -20,6 +21,7 @@ import dev.switchback.protocol.orders.MirrorFacts;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -123,9 +125,11 @@ public final class MigrationStanding {
     List<String> notes(State state) {
         if (migration.detach() != null) {
             return isDetached()
-                    ? Stream.concat(
-                                    Stream.of(Links.oneCopy(dataset)),
-                                    MoveSuspensions.possibleLoss(state, dataset).stream())
+                    ? Stream.of(
+                                    Optional.of(Links.oneCopy(dataset)),
+                                    EarlierMoves.note(state, dataset),
+                                    MoveSuspensions.possibleLoss(state, dataset))
+                            .flatMap(Optional::stream)
                             .toList()
                     : List.of();
         }

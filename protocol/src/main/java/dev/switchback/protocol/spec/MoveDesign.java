@@ -9,23 +9,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param slicing in the new store
  * @param structures in the store driver's own format
- * @param noCanary why the two stores may not both serve, if they may not; an earlier release did not say
- * @param portOnly SQL that bypasses the port may not write the old store. A move that an earlier release began lets it.
- * @param surveyed its triggers have been proved harmless, or declared so. No earlier release asked for that.
+ * @param noCanary why the two stores may not both serve, if they may not
+ * @param portOnly SQL that bypasses the port may not write the old store
  */
 public record MoveDesign(
-        Slicing slicing, String structures, @Nullable Blocker noCanary, boolean portOnly, boolean surveyed) {
+        Slicing slicing, String structures, @Nullable Blocker noCanary, boolean portOnly) {
     public MoveDesign(Slicing slicing, String structures, @Nullable Blocker noCanary) {
-        this(slicing, structures, noCanary, false, true);
+        this(slicing, structures, noCanary, false);
     }
 
     public MoveDesign under(DirectSql terms) {
-        return new MoveDesign(slicing, structures, noCanary, !terms.allow(), surveyed);
+        return new MoveDesign(slicing, structures, noCanary, !terms.allow());
     }
 
     /** Once its triggers have been looked at again. A doubt that was found earlier stands. */
     public MoveDesign resurveyed(@Nullable Blocker doubt) {
-        return new MoveDesign(slicing, structures, doubt == null ? noCanary : doubt, portOnly, true);
+        return new MoveDesign(slicing, structures, doubt == null ? noCanary : doubt, portOnly);
     }
 
     public MoveDesign(Slicing slicing, String structures) {

@@ -55,9 +55,6 @@ public interface Side {
         return Optional.empty();
     }
 
-    /** For a group's new store: gives the old one's sequences the room that the design has denied them for no reason. */
-    default void raiseLowBlocks() {}
-
     /** In the new store: notes where the old one's sequences stood after {@code own} was read, and keeps its own apart from them. */
     default void tendSequences(Standing own, Standing ofOld) {}
 

@@ -1,7 +1,6 @@
 package dev.switchback.stores.postgres;
 
 import dev.switchback.protocol.Blocker;
-import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.ProblemException;
@@ -50,13 +49,13 @@ import dev.switchback.stores.postgres.model.Expansion;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.model.Moving;
+import dev.switchback.stores.postgres.move.EarlierMove;
 import dev.switchback.stores.postgres.move.JointInstall;
 import dev.switchback.stores.postgres.move.LastWrites;
 import dev.switchback.stores.postgres.move.PostgresLeftovers;
 import dev.switchback.stores.postgres.move.PostgresSide;
 import dev.switchback.stores.postgres.move.Sealing;
 import dev.switchback.stores.postgres.move.SpareLeftovers;
-import dev.switchback.stores.postgres.move.Takeover;
 import dev.switchback.stores.postgres.plan.Amender;
 import dev.switchback.stores.postgres.plan.DatasetFinder;
 import dev.switchback.stores.postgres.plan.DirectWriters;
@@ -249,6 +248,7 @@ public final class PostgresDriver implements StoreDriver {
 
     @Override
     public void requireFit(Inspection.OfReattach request) {
+        EarlierMove.refuseToAttach(request.move().design());
         newStoreCheck(request).ofEveryShard();
         DirectSql terms = request.directSql();
         if (terms != null) {
@@ -406,14 +406,7 @@ public final class PostgresDriver implements StoreDriver {
                 Move.of(dataset, link, old),
                 link,
                 ending,
-                new Takeover(
-                        datasetShard,
-                        each -> siteOfSide(dataset, each, !old),
-                        Objects.requireNonNullElse(
-                                Objects.requireNonNull(Objects.requireNonNull(dataset.migration())
-                                                .move())
-                                        .detachedAt(),
-                                Epoch.NONE)),
+                siteOfSide(dataset, link, !old),
                 new JointInstall(),
                 later -> newStoreCheck(later).ofLink(ends.from(), ends.to()),
                 later -> newStoreCheck(later).ofOrder(ends.from(), ends.to()));

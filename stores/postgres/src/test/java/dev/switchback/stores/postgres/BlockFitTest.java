@@ -8,7 +8,6 @@ import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The new store's ids jump, and its tables must take them. */
@@ -122,54 +121,5 @@ class BlockFitTest {
                             .formatted(increment, 60 + shard * apart));
         }
         return spec;
-    }
-
-    /** A reference that goes once the design is made leaves the block that 0.5 made for an unrelated key. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aBlockThatIsNeedlesslyLowIsRaised(boolean cutOver) throws SQLException {
-        String insert = "INSERT INTO accounts SELECT FROM generate_series(1, %d)";
-        try (MoveRig rig = MoveRig.ofGroup("""
-                CREATE TABLE accounts (id bigserial PRIMARY KEY); SELECT setval('accounts_id_seq', 28000);
-                GRANT ALL ON accounts_id_seq TO PUBLIC;
-                CREATE TABLE countries (id smallint REFERENCES accounts)""", "accounts")) {
-            rig.start().fill();
-            if (cutOver) {
-                Rig.served(rig.cutOver().wrapped(insert.formatted(5)));
-            }
-            rig.stopAgent();
-            rig.old.alter("DROP TABLE countries");
-
-            rig.startAgent().awaitUntil(() -> hasRoom(rig.old));
-
-            Rig.served(rig.wrapped(insert.formatted(1_500)));
-            Rig.served((cutOver ? rig.rollBack() : rig.verify().cutOver()).wrapped(insert.formatted(1_500)));
-            rig.remove().release();
-            rig.old.alter(insert.formatted(1_500));
-            assertThat(rig.old.texts("SELECT max_value FROM pg_sequences")).containsExactly("" + Long.MAX_VALUE);
-        }
-    }
-
-    @Test
-    void butNotPastWhatACheckTakes() throws SQLException {
-        try (MoveRig rig = MoveRig.ofGroup("""
-                CREATE TABLE accounts (id bigserial PRIMARY KEY CHECK (id < 1000000)); GRANT ALL ON accounts_id_seq TO PUBLIC;
-                CREATE TABLE countries (id smallint REFERENCES accounts)""", "accounts")) {
-            rig.start().fill().cutOver().stopAgent();
-            rig.old.alter("DROP TABLE countries");
-
-            rig.side(false).raiseLowBlocks();
-
-            Rig.served(rig.startAgent().wrapped("INSERT INTO accounts DEFAULT VALUES"));
-        }
-    }
-
-    private static boolean hasRoom(Database store) {
-        try {
-            return store.texts("SELECT sequencename FROM pg_sequences WHERE max_value < 1e9")
-                    .isEmpty();
-        } catch (SQLException e) {
-            throw new IllegalStateException(e);
-        }
     }
 }

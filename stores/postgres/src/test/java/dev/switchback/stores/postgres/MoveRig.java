@@ -95,7 +95,7 @@ final class MoveRig implements AutoCloseable {
     private List<String> boots;
     private boolean readmit;
     private boolean suspension;
-    private boolean earlierDesign;
+    private List<String> leftOut = List.of();
     private boolean portOnly;
     private boolean keepsOld;
     private String oldRun = "";
@@ -141,9 +141,9 @@ final class MoveRig implements AutoCloseable {
         awaitFacts(ShardFacts::admitted);
     }
 
-    /** Its moves get a design of format 1, in which further tables travel as jsonb. */
-    MoveRig designingAsAnEarlierRelease() {
-        earlierDesign = true;
+    /** Its moves' designs lack these parts. Without {@code whole_rows} further tables travel as jsonb, as mapped ones do. */
+    MoveRig designingWithout(String... parts) {
+        leftOut = List.of(parts);
         return this;
     }
 
@@ -160,10 +160,8 @@ final class MoveRig implements AutoCloseable {
 
     private MoveDesign asDesigned(MoveDesign design) {
         ObjectNode structures = (ObjectNode) Json.MAPPER.readTree(design.structures());
-        structures.put("format", 1).remove(List.of("whole_rows", "demands"));
-        return earlierDesign
-                ? new MoveDesign(design.slicing(), Json.text(structures), null, false, false)
-                : new MoveDesign(design.slicing(), design.structures(), design.noCanary(), portOnly, true);
+        String text = leftOut.isEmpty() ? design.structures() : Json.text(structures.remove(leftOut));
+        return new MoveDesign(design.slicing(), text, design.noCanary(), portOnly);
     }
 
     /** Attaches the mirror, and leaves the copy paused. */

@@ -143,7 +143,7 @@ class MoveTest {
     void rowsThatARecordCannotTellAreMisfitsUntilTheyAreMended() throws SQLException {
         adopt(
                 "UPDATE parts SET spec = '{\"a\":1}' WHERE box = 1; UPDATE parts SET extra = 'null' WHERE box = 2; DELETE FROM boxes WHERE id = 3");
-        rig.designingAsAnEarlierRelease().start().fill().old.write("UPDATE parts SET spec = ' 1' WHERE box = 4");
+        rig.designingWithout("whole_rows").start().fill().old.write("UPDATE parts SET spec = ' 1' WHERE box = 4");
         List<String> before = rig.old.rowsOf(TABLES);
 
         assertThat(rig.newRows(TABLES)).allMatch(row -> row.contains("(5,"));
@@ -162,7 +162,7 @@ class MoveTest {
         adopt("UPDATE parts SET spec = '{\"a\":1}' WHERE box = 1; DELETE FROM boxes WHERE id = 3");
         Database.Backup backup = rig.backUp(rig.old);
         List<String> before = rig.old.rowsOf(TABLES);
-        rig.designingAsAnEarlierRelease().start().fill().awaitMark();
+        rig.designingWithout("whole_rows").start().fill().awaitMark();
         assertThat(rig.verify().faultyKeys("misfits")).containsExactly("1", "3");
 
         assertThat(rig.restore(backup).old.rowsOf(TABLES)).isEqualTo(before);
@@ -191,7 +191,7 @@ class MoveTest {
                 "UPDATE parts SET extra = 'null' WHERE box = 1"
             })
     void afterCutoverValuesThatJsonbCannotTellAreRefusedWhereRowsTravelThatWay(String write) throws SQLException {
-        adopt("").designingAsAnEarlierRelease();
+        adopt("").designingWithout("whole_rows");
         assertRefusedAfterCutover(write);
     }
 

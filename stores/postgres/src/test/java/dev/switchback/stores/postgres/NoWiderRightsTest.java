@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation.Kind;
 import dev.switchback.stores.postgres.Migrating.Way;
-import dev.switchback.stores.postgres.sql.Names;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -52,67 +51,6 @@ class NoWiderRightsTest {
                             UNION ALL
                             SELECT proname FROM pg_proc
                             WHERE pronamespace IN (TABLE ours) AND prosecdef AND prorettype = 'trigger'::regtype AND has_function_privilege('application', oid, 'EXECUTE')""")).isEmpty();
-        }
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void whatDefaultPrivilegesGaveAnEarlierReleasesMoveBlocksItUntilRevokedOrGivenInTheOldStore(boolean given)
-            throws SQLException {
-        try (MoveRig rig = new MoveRig(
-                "CREATE TABLE pay (id integer PRIMARY KEY); REVOKE DELETE ON pay FROM application",
-                Json.MAPPER.readTree("{\"pay\": [\"id\"]}"))) {
-            Database next =
-                    rig.designingAsAnEarlierRelease().start().fill().next.getFirst();
-            assertThat(rig.faults()).isEmpty();
-            // As that release left it, and this one's functions then found it.
-            next.alter(Names.of(Fixtures.DATASET).template().fill("""
-                    GRANT DELETE ON pay TO application;
-                    SELECT ${code}.agree(json_agg(r)) FROM (SELECT holder, kind, name FROM ${code}.redefined) r"""));
-
-            assertThat(rig.verify().awaitFault("extra_grants").faults())
-                    .singleElement()
-                    .satisfies(fault ->
-                            assertThat(fault.next()).endsWith(": REVOKE DELETE ON public.pay FROM \"application\""));
-
-            if (given) {
-                rig.old.alter("GRANT DELETE ON pay TO application");
-            } else {
-                next.alter("REVOKE DELETE ON pay FROM application");
-            }
-            assertThat(rig.amend().faults()).isEmpty();
-        }
-    }
-
-    @Test
-    void soDoesWhatTheyGaveOnTheRoutinesTypesAndSchemasThatItMade() throws SQLException {
-        try (MoveRig rig = new MoveRig("""
-                CREATE SCHEMA hr;
-                CREATE TYPE hr."Grade" AS ENUM ('a');
-                CREATE DOMAIN hr.cents AS integer;
-                CREATE FUNCTION hr.least_pay(integer) RETURNS integer IMMUTABLE RETURN 1;
-                CREATE FUNCTION hr.least_pay(text) RETURNS integer IMMUTABLE RETURN 2;
-                GRANT EXECUTE ON FUNCTION hr.least_pay(text) TO application;
-                GRANT USAGE ON SCHEMA hr TO application; GRANT USAGE ON TYPE hr.cents TO application;
-                CREATE TABLE hr.pay (id integer PRIMARY KEY, grade hr."Grade", pay hr.cents DEFAULT hr.least_pay(1) + hr.least_pay('a'))""", Json.MAPPER.readTree("{\"hr.pay\": [\"id\"]}"))) {
-            Database next =
-                    rig.designingAsAnEarlierRelease().start().fill().next.getFirst();
-            next.alter(DEFAULTS + Names.of(Fixtures.DATASET).template().fill("""
-                    ALTER DEFAULT PRIVILEGES GRANT ALL ON TYPES TO application;
-                    CREATE SCHEMA theirs; CREATE TYPE theirs."Grade" AS ENUM (); CREATE FUNCTION hr.theirs() RETURNS integer RETURN 1;
-                    GRANT CREATE ON SCHEMA hr TO application; GRANT USAGE ON TYPE hr."Grade" TO application;
-                    GRANT EXECUTE ON FUNCTION hr.least_pay(integer) TO application;
-                    SELECT ${code}.agree(json_agg(r)) FROM (SELECT holder, kind, name FROM ${code}.redefined) r"""));
-
-            String revokes = """
-                    REVOKE EXECUTE ON ROUTINE hr.least_pay(integer) FROM "application"; \
-                    REVOKE CREATE ON SCHEMA hr FROM "application"; \
-                    REVOKE USAGE ON TYPE hr."Grade" FROM "application\"""";
-            assertThat(rig.verify().awaitFault("extra_grants").faults())
-                    .singleElement()
-                    .satisfies(fault -> assertThat(fault.next()).endsWith(": " + revokes));
-            next.alter(revokes);
-            assertThat(rig.amend().faults()).isEmpty();
         }
     }
 

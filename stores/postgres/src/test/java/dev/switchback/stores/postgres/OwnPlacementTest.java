@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Json;
-import dev.switchback.protocol.orders.Inspection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -172,19 +171,6 @@ class OwnPlacementTest {
                     .filter(n -> named.contains("tally_" + n + " ") != leaves)
                     .mapToObj(each::get)
                     .toList();
-        }
-    }
-
-    @Test
-    void amendLooksAtTheTriggersOfAMoveThatAnEarlierReleaseBegan() throws SQLException {
-        try (MoveRig rig = new MoveRig("""
-                CREATE TABLE desks (id integer PRIMARY KEY, taken integer);
-                CREATE FUNCTION count_desks() RETURNS trigger LANGUAGE plpgsql
-                AS 'BEGIN NEW.taken := (SELECT count(*) FROM desks); RETURN NEW; END';
-                CREATE TRIGGER counts BEFORE INSERT ON desks FOR EACH ROW EXECUTE FUNCTION count_desks()""", Json.MAPPER.readTree("{\"desks\": [\"id\"]}"))) {
-            Inspection.Amended found = rig.designingAsAnEarlierRelease().start().surveyForAmend();
-
-            assertThat(String.valueOf(found.noCanary())).contains("counts");
         }
     }
 }

@@ -100,10 +100,14 @@ public record MoveSchema(
                         .toList();
     }
 
-    /** An earlier release's design does not say in which settings its old shards differed. */
-    public List<String> varyingAmong(int oldShards) {
-        List<String> planned = demands == null ? null : demands.varying();
-        return planned != null ? planned : oldShards > 1 ? settingsOfRows() : List.of();
+    /** The subjects of their environments in which the old shards differ among themselves. */
+    public List<String> varying() {
+        return demands == null ? List.of() : Objects.requireNonNullElse(demands.varying(), List.of());
+    }
+
+    /** Whether release 0.5 or an earlier one made it. They stored no {@code varying}, and every later one does. */
+    public boolean isOfAnEarlierRelease() {
+        return demands == null || demands.varying() == null;
     }
 
     public boolean keepsOldDatabase() {

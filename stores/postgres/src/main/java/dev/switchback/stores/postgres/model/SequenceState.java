@@ -159,15 +159,6 @@ public record SequenceState(
         }
     }
 
-    /** The most that a group's columns can take of a sequence that has come to {@code top}. Needs an empty search path. */
-    public static long heldInAGroup(Session session, String name, long top) {
-        return widths(session, Holder.fedBy(session, name)).stream()
-                .filter(width -> width.fed() || width.holds() > top)
-                .mapToLong(Width::holds)
-                .min()
-                .orElse(Long.MAX_VALUE);
-    }
-
     private static List<Width> widths(Session session, List<Holder> holders) {
         return session.records(Holder.template().render("plan/survey#widths"), Width.class, Json.text(holders));
     }

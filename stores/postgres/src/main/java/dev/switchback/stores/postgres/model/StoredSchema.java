@@ -36,7 +36,8 @@ public record StoredSchema(String name, String formatTable, List<List<String>> u
             "move_2_added",
             "move_2_deposits",
             "move_2_loans",
-            "move_2_refreshes");
+            "move_2_refreshes",
+            "move_2_run");
 
     private static final List<String> TO_MOVE_3 = List.of(
             // One step a line, in the order in which they run.

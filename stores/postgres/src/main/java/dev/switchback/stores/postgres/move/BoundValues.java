@@ -1,6 +1,5 @@
 package dev.switchback.stores.postgres.move;
 
-import dev.switchback.protocol.Blocker;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Mapping;
 import dev.switchback.stores.postgres.catalog.Table;
@@ -76,13 +75,6 @@ public record BoundValues(Session session) {
                         !bound.place() && changed.contains(new Changes.Column(bound.table(), null, bound.column())))
                 .forEach(bound -> refusals.add(CODE, bound.harm(), bound.wayOn()));
         refusals.throwIfAny();
-    }
-
-    List<Blocker> inTheWayOfContract(List<String> tables) {
-        return in(tables).stream()
-                .filter(bound -> !bound.place())
-                .map(bound -> Blocker.of(CODE, bound.harm(), "run rollback --all; then " + bound.wayOn()))
-                .toList();
     }
 
     private List<Bound> in(List<String> tables) {

@@ -3,6 +3,7 @@ package dev.switchback.stores.postgres.move;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.MirrorFacts;
 import dev.switchback.protocol.orders.ShardOrders;
 import dev.switchback.stores.api.Environment;
@@ -40,7 +41,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads what one end of a link holds. */
@@ -150,6 +150,7 @@ record MoveLooker(DatasetShard datasetShard, Move move, int link) {
                         seen.verifiedRound(),
                         withObstacles(
                                 session,
+                                Objects.requireNonNull(orders.migration()).stage(),
                                 seen,
                                 Flagged.faults(
                                         seen.misfits(),
@@ -186,7 +187,7 @@ record MoveLooker(DatasetShard datasetShard, Move move, int link) {
         return move.transplant()
                 .environments(tables)
                 .read(session, move.isOld(), start.zone().ofServer(datasetShard.server()))
-                .varyingIn(move.transplant().varyingAmong(move.links().shards()));
+                .varyingIn(move.transplant().varying());
     }
 
     private boolean awaitsCutover(Seen seen) {
@@ -235,10 +236,12 @@ record MoveLooker(DatasetShard datasetShard, Move move, int link) {
     }
 
     /** The fence would stop a subscription that writes the old store at cutover, and contract would drop a displaced write. */
-    private List<Blocker> withObstacles(Session session, Seen seen, List<Blocker> faults) {
+    private List<Blocker> withObstacles(Session session, MigrationOrders.Stage stage, Seen seen, List<Blocker> faults) {
+        if (move.transplant().isOfAnEarlierRelease() && stage == MigrationOrders.Stage.MIRRORING) {
+            return List.of(EarlierMove.FAULT);
+        }
         List<Blocker> all = new ArrayList<>(faults);
         Keyless.fault(session, datasetShard.names()).ifPresent(all::add);
-        new DefaultGrants(session, datasetShard.names(), move).fault().ifPresent(all::add);
         if (move.transplant().takesWholeDatabase()) {
             new PostgresMaterializedViews(datasetShard, move.isOld())
                     .fault(session)
@@ -289,12 +292,6 @@ record MoveLooker(DatasetShard datasetShard, Move move, int link) {
             return DumpAndPublicationRights.subscribersOf(session, tables).stream()
                     .toList();
         }
-        // An earlier release began moves of such columns.
-        return Stream.concat(
-                        new BoundValues(session).inTheWayOfContract(tables).stream(),
-                        Looker.inTheWayOfDropping(
-                                session, datasetShard.names(), DropTarget.tables(tables), moving.strays())
-                                .stream())
-                .toList();
+        return Looker.inTheWayOfDropping(session, datasetShard.names(), DropTarget.tables(tables), moving.strays());
     }
 }

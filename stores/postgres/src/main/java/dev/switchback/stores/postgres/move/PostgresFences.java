@@ -97,9 +97,6 @@ public final class PostgresFences implements Fences {
 
     @Override
     public Standing endReadmit(Epoch epoch, Standing other) {
-        if (!move.isOld()) {
-            side.takeover().settle(link);
-        }
         if (side.sequenceLoans().isPresent()) {
             side.loans().learnRaisedBlocks();
         }

@@ -22,13 +22,11 @@ import java.util.Optional;
 final class PostgresSeals implements Seals {
     private final DatasetShard datasetShard;
     private final int link;
-    private final Takeover takeover;
     private final SqlTemplate template;
     private final String look;
     private final String fences;
 
-    PostgresSeals(DatasetShard datasetShard, int link, Takeover takeover) {
-        this.takeover = takeover;
+    PostgresSeals(DatasetShard datasetShard, int link) {
         this.datasetShard = datasetShard;
         this.link = link;
         template = CommitCode.addTo(datasetShard.names().template(), datasetShard.names());
@@ -45,13 +43,6 @@ final class PostgresSeals implements Seals {
 
     @Override
     public InFlight look() {
-        return lookUnlessUnsettled().orElseThrow(() -> {
-            takeover.settle(link);
-            return StoreException.notReady("writes that an earlier release took have only just settled");
-        });
-    }
-
-    private Optional<InFlight> lookUnlessUnsettled() {
         try (Session session = session()) {
             List<Unfinished> transactions =
                     Errors.unlessUndefined(true, () -> session.query(look, PostgresSeals::unfinished, link), List::of);
@@ -76,11 +67,8 @@ final class PostgresSeals implements Seals {
                 row.getString(state == State.PREPARED ? 6 : 5));
     }
 
-    private static Optional<InFlight> inFlight(ResultSet row, List<Unfinished> transactions) throws SQLException {
-        List<Epoch> epochs = Parcels.epochs(row, 2);
-        return row.getBoolean(4) && !epochs.isEmpty()
-                ? Optional.empty()
-                : Optional.of(new InFlight(new Epoch(row.getLong(1)), epochs, transactions, row.getLong(3)));
+    private static InFlight inFlight(ResultSet row, List<Unfinished> transactions) throws SQLException {
+        return new InFlight(new Epoch(row.getLong(1)), Parcels.epochs(row, 2), transactions, row.getLong(3));
     }
 
     @Override

@@ -51,6 +51,7 @@ import java.util.function.Consumer;
  * One end of a link, on one PostgreSQL server.
  *
  * @param ending of each call that writes records
+ * @param peer the link's other end
  * @param newShardCheck fails unless the link's new shard may be given the move's tables
  * @param orderCheck fails unless the link's two shards sort its keys alike
  */
@@ -59,7 +60,7 @@ public record PostgresSide(
         Move move,
         int link,
         CommitMode ending,
-        Takeover takeover,
+        DatasetShard peer,
         JointInstall jointInstall,
         Consumer<DatasetOrders> newShardCheck,
         Consumer<DatasetOrders> orderCheck)
@@ -105,7 +106,7 @@ public record PostgresSide(
 
     @Override
     public Seals seals() {
-        return new PostgresSeals(datasetShard, link, takeover);
+        return new PostgresSeals(datasetShard, link);
     }
 
     @Override
@@ -149,19 +150,12 @@ public record PostgresSide(
     }
 
     PostgresSequenceLoans loans() {
-        return new PostgresSequenceLoans(datasetShard, takeover.peerOf().apply(link), move.isOld());
+        return new PostgresSequenceLoans(datasetShard, peer, move.isOld());
     }
 
     @Override
     public void tendSequences(Standing own, Standing ofOld) {
         loans().tend(link, own, ofOld);
-    }
-
-    @Override
-    public void raiseLowBlocks() {
-        LowBlocks blocks = new LowBlocks(
-                datasetShard.names(), takeover.peerOf().apply(link).server(), datasetShard.server());
-        move.transplant().sequences().forEach(blocks::raiseIfNeedless);
     }
 
     @Override
@@ -184,7 +178,7 @@ public record PostgresSide(
     @Override
     public List<Blocker> obstaclesToCutover() {
         String writers = "[]";
-        try (Session old = takeover.peerOf().apply(link).server().background()) {
+        try (Session old = peer.server().background()) {
             if (old.hasRelation(datasetShard.names().move() + ".port_writers")) {
                 writers = old.texts(datasetShard.names().template().render("move/move_preparing#writers"))
                         .getFirst();
@@ -208,7 +202,7 @@ public record PostgresSide(
             new MoveInstaller(datasetShard, asOrdered(orders), attempt).install(orders);
         });
         if (!move.isOld()) {
-            new LateKeys(datasetShard).learnOrderOf(peer());
+            new LateKeys(datasetShard).learnOrderOf(peer);
         }
     }
 
@@ -332,9 +326,8 @@ public record PostgresSide(
     public void refit(DatasetOrders orders, LockAttempt attempt) {
         refitFor(orders).run(attempt, swapping -> {
             if (!move.isOld()) {
-                new LateKeys(datasetShard).announceOrderOf(peer(), swapping);
+                new LateKeys(datasetShard).announceOrderOf(peer, swapping);
             }
-            return takeover.allowsSwap(swapping, move, attempt);
         });
     }
 
@@ -347,10 +340,6 @@ public record PostgresSide(
         if (isDue) {
             refit(orders, attempt);
         }
-    }
-
-    DatasetShard peer() {
-        return takeover.peerOf().apply(link);
     }
 
     private Regeneration refitFor(DatasetOrders orders) {

@@ -137,7 +137,7 @@ public record Amender(Inspector inspector, Inspection.OfAmendment request) {
                 alteration.redefinitions().stream()
                         .filter(each -> each.amendment() > CodeVersion.numberOf(request.earlier()))
                         .toList());
-        return !behaviour.bringsCode() && move.design().surveyed()
+        return !behaviour.bringsCode()
                 ? null
                 : Stream.of(
                                 inspector.onEveryShard(

@@ -31,7 +31,7 @@ import dev.switchback.stores.postgres.sql.Sql;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,17 +56,18 @@ public record Regeneration(
     }
 
     public void run(LockAttempt attempt) {
-        run(attempt, _ -> true);
+        run(attempt, _ -> {});
     }
 
-    /** {@code mayUpgrade} is asked first in a transaction that is to replace an earlier release's functions. */
-    public void run(LockAttempt attempt, Predicate<Session> mayUpgrade) {
+    /** {@code beforeUpgrade} runs first in a transaction that is to replace an earlier release's functions. */
+    public void run(LockAttempt attempt, Consumer<Session> beforeUpgrade) {
         Installed installed = datasetShard.installed().orElseThrow();
         prepare(installed, attempt)
                 .ifPresent(stamp -> datasetShard.stepFrom(installed, installed.tables(), LockMode.WRITERS, session -> {
-                    if (!stamp.isOfEarlierRelease() || mayUpgrade.test(session)) {
-                        swap(session, installed, amends(stamp), attempt);
+                    if (stamp.isOfEarlierRelease()) {
+                        beforeUpgrade.accept(session);
                     }
+                    swap(session, installed, amends(stamp), attempt);
                 }));
     }
 

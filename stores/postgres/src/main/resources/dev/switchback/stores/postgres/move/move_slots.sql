@@ -291,8 +291,7 @@ SELECT run, xid, state, millis, slot, ${runOfServer} FROM ${code}.unfinished(?)
 
 -- name: fences
 SELECT admitted_at, ARRAY(SELECT epoch FROM ${code}.valid_fences f WHERE f.link = l.link ORDER BY bucket),
-       coalesce(pg_sequence_last_value(to_regclass(${moveName} || '.gaps')), 0),
-       NOT reconciling AND EXISTS (SELECT FROM ${move}.outbox o WHERE o.link = l.link)
+       coalesce(pg_sequence_last_value(to_regclass(${moveName} || '.gaps')), 0)
 FROM ${move}.links l WHERE link = ?
 
 -- name: run_of_server
