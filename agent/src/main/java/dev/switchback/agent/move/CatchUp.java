@@ -91,9 +91,6 @@ final class CatchUp {
                 reconciler.recallDeletes();
                 reconciler.send(old);
                 reconciler.passOnHorizon(old);
-                if (detach != null) {
-                    reconciler.retryMisfits();
-                }
                 ends.both().forEach(end -> end.side().warmCourier());
                 sentAt = epoch;
             }
@@ -102,6 +99,7 @@ final class CatchUp {
         if (ofNew.reconciling()) {
             // Each write since has been posted, so this pass misses none that the one before it did.
             reconciler.send(old, epoch);
+            reconciler.storeHeldBack(detach != null);
         }
         Standing ended = next.fences().endReadmit(epoch, ofOld);
         old.fences().endReadmit(epoch, ended);

@@ -234,8 +234,8 @@ final class LinkSteps {
                 reconciler.requireAllTakenBack();
                 reconciler.passOnHorizon(next);
             }
-            if (!isEmpty(owedTo(next, ofNew)) && !(contracting && reconciler.isOldEarlier())) {
-                reconciler.retryMisfits();
+            if (!(contracting && reconciler.isOldEarlier())) {
+                reconciler.storeHeldBack(!isEmpty(owedTo(next, ofNew)));
             }
         }
         // The mirror has time. A session that names the old store reads it as soon as the readmit has ended.

@@ -4,7 +4,6 @@ import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.Version;
 import dev.switchback.protocol.spec.Amendment;
-import dev.switchback.stores.api.Contents;
 import dev.switchback.stores.api.Journal;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.Ranges;
@@ -99,22 +98,36 @@ final class Reconciler {
     }
 
     /**
-     * A new store that a reader has kept from dropping its foreign keys takes a record that comes before its parent for a misfit. This
-     * sends those again for as long as that helps. The old store must have been compared.
+     * Ends a pass to the new store. That takes a record for a misfit if it comes before its parent, or before the one that gives up a
+     * unique value, so those are sent again. The old store must have been compared.
+     *
+     * @param earlierOnesToo also the misfits that the store had before it fell behind, which may be too many for writers to wait for
      */
-    void retryMisfits() {
+    void storeHeldBack(boolean earlierOnesToo) {
+        Siblings next = ends.next().side().siblings().orElse(null);
+        boolean othersAreBehind = next != null && next.noteAllSent(epoch);
+        if (earlierOnesToo) {
+            resendWhileItHelps(ends.next().contents()::misfitsAfter);
+        }
+        if (next != null) {
+            do {
+                resendWhileItHelps(next::heldBackAfter);
+            } while (!next.heldBackAfter(null, 1).isEmpty() && next.endHoldingBack(epoch, othersAreBehind));
+        }
+    }
+
+    private void resendWhileItHelps(BiFunction<@Nullable List<String>, Integer, List<List<String>>> keysAfter) {
         long before = Long.MAX_VALUE;
-        for (long tried = sendMisfits(); tried > 0 && tried < before; tried = sendMisfits()) {
+        for (long tried = resend(keysAfter); tried > 0 && tried < before; tried = resend(keysAfter)) {
             before = tried;
         }
     }
 
-    private long sendMisfits() {
+    private long resend(BiFunction<@Nullable List<String>, Integer, List<List<String>>> keysAfter) {
         long sent = 0;
-        Contents next = ends.next().contents();
-        for (List<List<String>> keys = next.misfitsAfter(null, MISFITS_AT_ONCE);
+        for (List<List<String>> keys = keysAfter.apply(null, MISFITS_AT_ONCE);
                 !keys.isEmpty();
-                keys = next.misfitsAfter(keys.getLast(), MISFITS_AT_ONCE)) {
+                keys = keysAfter.apply(keys.getLast(), MISFITS_AT_ONCE)) {
             ends.old()
                     .versions()
                     .packToReconcile(epoch, keys)

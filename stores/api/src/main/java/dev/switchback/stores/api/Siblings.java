@@ -2,11 +2,13 @@ package dev.switchback.stores.api;
 
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.spec.Amendment;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What a link's readmit owes to the other links of its old shard, whose transactions and rules span them all. Each part of such a
+ * What a link's readmit owes to the other links of its shards, whose transactions and rules span them all. Each part of such a
  * transaction takes the others along as <em>riders</em>, so that any new shard which has a part can give back the whole.
  */
 public interface Siblings {
@@ -17,7 +19,7 @@ public interface Siblings {
     /** In the new store: those that it keeps. */
     void forEachRiders(Consumer<Parcel> action);
 
-    /** In the old store, as are all that follow. */
+    /** In the old store, as are the next four. */
     void keepRiders(Parcel riders);
 
     void noteAllRidersKept(Epoch readmit);
@@ -39,6 +41,21 @@ public interface Siblings {
     /** Stores as one all that the store has rejected in its links' readmits. Says why it cannot, if so. */
     Optional<String> storeHeldBack(Epoch readmit);
 
-    /** Fails while any link may lack a record. */
+    /**
+     * In the new store, as are the next two: notes that this link has been sent all that it lacked. Says whether another link of the shard
+     * has yet to be.
+     */
+    boolean noteAllSent(Epoch readmit);
+
+    /** The records that became misfits while the link was behind, in the order of their keys. */
+    List<List<String>> heldBackAfter(@Nullable List<String> key, int most);
+
+    /**
+     * Tries those as one, and says whether that has stored any. If not, they are misfits like any other from now on. It fails while one
+     * may want a value that a link which is behind has yet to give up.
+     */
+    boolean endHoldingBack(Epoch readmit, boolean othersAreBehind);
+
+    /** In the old store: fails while any link may lack a record. */
     void requireAllReconciled();
 }

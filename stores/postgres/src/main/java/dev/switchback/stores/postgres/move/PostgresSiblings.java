@@ -5,12 +5,16 @@ import dev.switchback.protocol.spec.Amendment;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.api.Siblings;
+import dev.switchback.stores.postgres.jdbc.Errors;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Alteration;
+import dev.switchback.stores.postgres.shard.DatasetShard;
+import dev.switchback.stores.postgres.shard.MisfitList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Calls the functions of move_riders.sql and move_held_back.sql. */
 record PostgresSiblings(LinkCalls calls) implements Siblings {
@@ -97,6 +101,29 @@ record PostgresSiblings(LinkCalls calls) implements Siblings {
                             calls.link(),
                             readmit.value())
                     .getFirst();
+        }
+    }
+
+    @Override
+    public boolean noteAllSent(Epoch readmit) {
+        return Errors.unlessUndefined(
+                true, () -> calls.ask("note_all_sent(?, ?)", calls.link(), readmit.value()), () -> false);
+    }
+
+    @Override
+    public List<List<String>> heldBackAfter(@Nullable List<String> key, int most) {
+        DatasetShard shard = calls.datasetShard();
+        return MisfitList.keysAfter(shard, shard.names().code() + ".held_back", "link = " + calls.link(), key, most);
+    }
+
+    @Override
+    public boolean endHoldingBack(Epoch readmit, boolean othersAreBehind) {
+        try (Session session = calls.datasetShard().server().background()) {
+            return session.isTrue(
+                    calls.datasetShard().names().template().fill("SELECT ${code}.end_holding_back(?, ?, ?)"),
+                    calls.link(),
+                    readmit.value(),
+                    othersAreBehind);
         }
     }
 

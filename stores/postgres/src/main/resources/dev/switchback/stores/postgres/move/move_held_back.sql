@@ -1,5 +1,6 @@
 -- A readmit lands records link by link and page by page, and two that have swapped a unique value, or refer to each other, fit only
 -- together. So the old store keeps those that it rejects, for as long as their readmit lasts, and tries them as one whenever another comes.
+-- The new store keeps them as misfits, so that writers need not wait, and notes them here too. The pass ends by trying them again.
 
 -- name: functions
 CREATE TABLE ${code}.held_back (${keyDefinition}, link integer NOT NULL, readmit bigint NOT NULL, epoch bigint NOT NULL, counter bigint NOT NULL, record text,
@@ -97,7 +98,7 @@ CREATE FUNCTION ${code}.many_clash() RETURNS boolean LANGUAGE sql STABLE AS $swi
 $switchback$;
 
 -- Whether it has stored the items as one. Where they clash it deletes their rows first, or else parks them.
--- That takes a statement for each row, so for many it is left to store_in_parts.
+-- That takes a statement for each row, so the old store leaves many to store_in_parts.
 CREATE FUNCTION ${code}.store_as_one(_link integer, _items ${code}.item[], _clash boolean) RETURNS boolean LANGUAGE plpgsql AS $switchback$
 DECLARE
   _stored boolean := NOT EXISTS (SELECT FROM ${code}.try_items(_link, _items, false));
@@ -105,7 +106,7 @@ BEGIN
   IF _clash AND NOT _stored AND ${code}.may_replace() THEN
     _stored := NOT EXISTS (SELECT FROM ${code}.try_items(_link, _items, true));
   END IF;
-  IF _clash AND NOT _stored AND NOT ${code}.many_clash() THEN
+  IF _clash AND NOT _stored AND NOT (${isOld} AND ${code}.many_clash()) THEN
     PERFORM set_config(${parking}, 'on', true);
     _stored := NOT EXISTS (SELECT FROM ${code}.try_items(_link, _items, false));
     PERFORM set_config(${parking}, '', true);
@@ -143,6 +144,27 @@ BEGIN
        WHERE ${versionMatches} AND (t.epoch, t.counter) >= (k.epoch, k.counter));
 END $switchback$;
 
+CREATE FUNCTION ${code}.forget_held_back(_keys ${code}.key[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+#variable_conflict use_column
+BEGIN
+  DELETE FROM ${code}.held_back
+  WHERE ctid = ANY (ARRAY(SELECT (SELECT t.ctid FROM ${code}.held_back t WHERE ${versionMatches}) FROM unnest(_keys) k));
+END $switchback$;
+
+-- Keeps none unless the link is reconciling, and none that is unfit in any company.
+CREATE FUNCTION ${code}.hold_back(_link integer, _items ${code}.item[], _rejections ${code}.rejection[], OUT _kept bigint, OUT _clashing bigint)
+LANGUAGE plpgsql AS $switchback$
+#variable_conflict use_column
+BEGIN
+  PERFORM ${code}.forget_held_back(ARRAY(SELECT key FROM unnest(_items)));
+  WITH kept AS (
+    INSERT INTO ${code}.held_back
+    SELECT (i.key).*, _link, l.readmit, i.epoch, i.counter, i.record::text, r.clash FROM unnest(_items) i JOIN unnest(_rejections) r USING (unit), ${move}.links l
+    WHERE l.link = _link AND l.reconciling AND NOT i.unfit
+    RETURNING clash)
+  SELECT count(*), count(*) FILTER (WHERE clash) INTO _kept, _clashing FROM kept;
+END $switchback$;
+
 -- Keeps these rejected items, and says whether it has stored them. More than one call can store wait for store_all_held_back,
 -- and so does an earlier parcel's that has values of added columns.
 CREATE FUNCTION ${code}.store_with_held_back(_link integer, _items ${code}.item[], _rejections ${code}.rejection[])
@@ -152,14 +174,7 @@ DECLARE
   _kept bigint;
   _clashing bigint;
 BEGIN
-  DELETE FROM ${code}.held_back
-  WHERE ctid = ANY (ARRAY(SELECT (SELECT t.ctid FROM ${code}.held_back t WHERE ${versionMatches}) FROM (SELECT (key).* FROM unnest(_items)) k));
-  WITH kept AS (
-    INSERT INTO ${code}.held_back
-    SELECT (i.key).*, _link, l.readmit, i.epoch, i.counter, i.record::text, r.clash FROM unnest(_items) i JOIN unnest(_rejections) r USING (unit), ${move}.links l
-    WHERE l.link = _link AND l.reconciling AND NOT i.unfit
-    RETURNING clash)
-  SELECT count(*), count(*) FILTER (WHERE clash) INTO _kept, _clashing FROM kept;
+  SELECT * INTO _kept, _clashing FROM ${code}.hold_back(_link, _items, _rejections);
   IF _kept = 0 OR ${code}.many_clash() OR NOT ${code}.lock_reconciling_links() OR (
     SELECT count(*) > ${unitRecords} OR sum(octet_length(record)) > ${unitBytes} OR count(added) > 0
     FROM (TABLE ${code}.held_back LIMIT ${unitRecords} + 1) few)
@@ -176,7 +191,7 @@ BEGIN
      AND _kept = cardinality(_items);
 END $switchback$;
 
--- Follows the landing of a parcel, of which some were rejected.
+-- Follows the landing of a parcel, of which some may have been rejected.
 CREATE FUNCTION ${code}.hold_back_added(_parcel ${code}.parcel) RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
   UPDATE ${code}.held_back t SET added = a.rows FROM ${code}.additions_in(_parcel) a, LATERAL (SELECT (a.key).*) k WHERE ${versionMatches};
@@ -293,4 +308,69 @@ BEGIN
   -- Of a few, the landing has named one.
   RETURN (SELECT format('the old store has restarted, and cannot take back records that fit only together: %s', _reason)
           FROM ${code}.held_back OFFSET 1000 LIMIT 1);
+END $switchback$;
+
+-- In the new store, as are all that follow: whether these records are sure of another try. A misfit's may be its last.
+CREATE FUNCTION ${code}.are_tried_again(_link integer, _keys ${code}.key[]) RETURNS boolean LANGUAGE plpgsql STABLE AS $switchback$
+#variable_conflict use_column
+BEGIN
+  RETURN (SELECT reconciling FROM ${move}.links WHERE link = _link)
+     AND NOT EXISTS (SELECT FROM unnest(_keys) k, LATERAL (SELECT FROM ${move}.misfits t WHERE ${versionMatches} OFFSET 0) m);
+END $switchback$;
+
+-- Notes that the link has been sent all that it lacked, and says whether another link has yet to be.
+CREATE FUNCTION ${code}.note_all_sent(_link integer, _epoch bigint) RETURNS boolean LANGUAGE plpgsql AS $switchback$
+BEGIN
+  PERFORM ${code}.note_heard(_link, _epoch);
+  RETURN EXISTS (SELECT FROM ${move}.links WHERE doubt AND link NOT IN (SELECT link FROM ${move}.heard JOIN ${code}.running ON run = token));
+END $switchback$;
+
+-- Those that are misfits still, of the links that are behind.
+CREATE VIEW ${code}.held_back_misfits AS
+  SELECT k.* FROM ${code}.held_back k JOIN ${move}.links l USING (link)
+  WHERE l.reconciling AND EXISTS (SELECT FROM ${move}.misfits t WHERE ${versionMatches})
+    AND EXISTS (SELECT FROM ${state}.versions t WHERE ${versionMatches} AND (t.epoch, t.counter) = (k.epoch, k.counter));
+
+-- Says whether it has stored them all, or all that clash.
+CREATE FUNCTION ${code}.store_misfits_as_one(_link integer, _all boolean) RETURNS boolean LANGUAGE plpgsql AS $switchback$
+#variable_conflict use_column
+DECLARE
+  _items ${code}.item[];
+  _added ${code}.parcel;
+  _ending_loan text;
+  _stored boolean;
+BEGIN
+  -- They must fit in one value of the server's.
+  IF (SELECT count(*) < 2 OR sum(coalesce(octet_length(record), 0) + 1000) > 250e6 FROM ${code}.held_back_misfits WHERE clash OR _all) THEN
+    RETURN false;
+  END IF;
+  _items := ARRAY(SELECT ROW(ROW(${keyNames}), epoch, counter, ${code}.record_of(record), 1, false)::${code}.item
+                  FROM ${code}.held_back_misfits WHERE clash OR _all);
+  _added := ${code}.added_held_back(ARRAY(SELECT key FROM unnest(_items)));
+  _ending_loan := ${code}.lend_values(_added);
+  _stored := ${code}.store_as_one(_link, _items, EXISTS (SELECT FROM ${code}.held_back_misfits WHERE clash));
+  EXECUTE _ending_loan;
+  PERFORM ${code}.keep_added(_added, _items) WHERE _stored;
+  RETURN _stored;
+END $switchback$;
+
+-- For the end of a pass, once each has been tried again by itself. A misfit's rows stay where another table needs them, and may have
+-- the value that another misfit wants. So may a record that another link has yet to be sent. What is left then does not fit.
+CREATE FUNCTION ${code}.end_holding_back(_link integer, _epoch bigint, _others_are_behind boolean) RETURNS boolean
+LANGUAGE plpgsql ${pinned} SET lock_timeout = '2s' AS $switchback$
+DECLARE
+  _stored boolean;
+BEGIN
+  PERFORM ${code}.enter_as_mirror(_link, array_fill(_epoch, ARRAY[${buckets}]));
+  PERFORM ${code}.lock_link(link) FROM (SELECT link FROM ${move}.links WHERE reconciling ORDER BY link) l;
+  _stored := ${code}.store_misfits_as_one(_link, true);
+  IF NOT _stored AND EXISTS (SELECT FROM ${code}.held_back_misfits WHERE NOT clash) THEN
+    _stored := ${code}.store_misfits_as_one(_link, false);
+  END IF;
+  IF _others_are_behind AND EXISTS (SELECT FROM ${code}.held_back_misfits WHERE link = _link AND clash) THEN
+    PERFORM ${code}.refuse_for_other_links();
+  END IF;
+  -- What it has stored may be all that the others lacked, so those get another try.
+  DELETE FROM ${code}.held_back WHERE link = _link AND NOT _stored;
+  RETURN _stored;
 END $switchback$;

@@ -174,8 +174,8 @@ CREATE FUNCTION ${code}.is_clash(_state text, _constraint text) RETURNS boolean 
       OR _constraint = 'switchback_misfit' AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = ANY (${tables}) AND attidentity = 'a')
 $switchback$;
 
--- Stores the items in one subtransaction. When that fails, halving finds the units at fault. Once _many_clash in the old store, that
--- would outlast the call, so it rejects a half that clashes whole. What it has rejected is stored as one in any case.
+-- Stores the items in one subtransaction. When that fails, halving finds the units at fault. Once _many_clash in a store that is behind,
+-- that would outlast the call, so it rejects a half that clashes whole. What it has rejected is held back, and tried again in any case.
 CREATE FUNCTION ${code}.try_items(_link integer, _items ${code}.item[], _replace boolean, _is_half boolean DEFAULT false,
                                   _many_clash boolean DEFAULT false)
 RETURNS SETOF ${code}.rejection LANGUAGE plpgsql AS $switchback$
@@ -199,6 +199,7 @@ BEGIN
   IF NOT ${isOld} AND EXISTS (SELECT FROM ${move}.misfits) THEN
     DELETE FROM ${move}.misfits
     WHERE ctid = ANY (ARRAY(SELECT (SELECT t.ctid FROM ${move}.misfits t WHERE ${versionMatches}) FROM unnest(_keys) k));
+    PERFORM ${code}.forget_held_back(_keys);
   END IF;
 EXCEPTION WHEN OTHERS OR query_canceled OR assert_failure THEN
   GET STACKED DIAGNOSTICS _context = PG_EXCEPTION_CONTEXT, _constraint = CONSTRAINT_NAME;
@@ -214,8 +215,8 @@ EXCEPTION WHEN OTHERS OR query_canceled OR assert_failure THEN
     _middle := _units[cardinality(_units) / 2];
     _first_half := ARRAY(SELECT r FROM ${code}.try_items(_link, ARRAY(SELECT i FROM unnest(_items) i
       WHERE unit <= _middle), _replace, true, _many_clash) r);
-    IF ${isOld} AND (SELECT count(*) FROM unnest(_first_half) WHERE clash) >= 16 THEN
-      _many_clash := ${code}.may_replace();
+    IF (SELECT count(*) FROM unnest(_first_half) WHERE clash) >= 16 THEN
+      _many_clash := CASE WHEN ${isOld} THEN ${code}.may_replace() ELSE ${code}.are_tried_again(_link, _keys) END;
     END IF;
     RETURN QUERY SELECT * FROM unnest(_first_half);
     RETURN QUERY SELECT * FROM ${code}.try_items(_link, ARRAY(SELECT i FROM unnest(_items) i
@@ -253,7 +254,7 @@ CREATE FUNCTION ${code}.rejected(_items ${code}.item[], _rejections ${code}.reje
 $switchback$;
 
 -- The new store keeps what it cannot hold as misfits. The old store is sent records only in a readmit, and says why it
--- cannot take one.
+-- cannot take one. While either is behind, it also holds those back for the end of the pass.
 CREATE FUNCTION ${code}.store_items(_link integer, _items ${code}.item[]) RETURNS text
 LANGUAGE plpgsql AS $switchback$
 #variable_conflict use_column
@@ -275,7 +276,7 @@ BEGIN
   END IF;
   _items := ${code}.rejected(_items, _rejections);
   IF NOT ${isOld} THEN
-    PERFORM ${code}.keep_as_misfits(_link, _items, _rejections), ${code}.set_versions(_items);
+    PERFORM ${code}.keep_as_misfits(_link, _items, _rejections), ${code}.set_versions(_items), ${code}.hold_back(_link, _items, _rejections);
     RETURN NULL;
   ELSIF ${code}.store_with_held_back(_link, _items, _rejections) THEN
     RETURN NULL;
@@ -322,7 +323,7 @@ BEGIN
     END IF;
     _undoing := CASE WHEN starts_with(_parcel.unfit, '+') THEN ${code}.lend_values(_parcel) END;
     _doubt := ${code}.store_items(_link, _items);
-    IF _doubt IS NOT NULL THEN
+    IF starts_with(_parcel.unfit, '+') THEN
       PERFORM ${code}.hold_back_added(_parcel);
     END IF;
     IF _undoing <> '' THEN
