@@ -140,6 +140,7 @@ final class LinkSteps {
                 next.fences().giveKeys(attempt);
                 next.fences().finishKeys(attempt);
             }
+            to.side().takeTypeNumbers();
             to.side().warmTraffic(SESSIONS_THAT_SERVE);
         }
         // Before the close too, so that the closed time is a few round trips, and so that a mirror which refuses closes
@@ -248,6 +249,11 @@ final class LinkSteps {
         }
         if (!contracting) {
             old.side().siblings().ifPresent(Siblings::requireAllReconciled);
+        }
+        // A readmit may carry out a handoff that never began.
+        boolean newServed = newBefore.fences().stream().anyMatch(Standing.Fence::authority);
+        if (!isEmpty(newServed ? owedTo(old, ofOld) : owedTo(next, ofNew))) {
+            (newServed ? old : next).side().takeTypeNumbers();
         }
         if (!isEmpty(owedTo(next, ofNew))) {
             next.fences().giveKeys(locks);

@@ -170,6 +170,9 @@ record MemorySide(MemoryServer server, int shardIndex, int number, boolean isOld
     public void warmTraffic(int sessions) {}
 
     @Override
+    public void takeTypeNumbers() {}
+
+    @Override
     public String armTriggers(DatasetOrders orders, LockAttempt attempt) {
         if (!disk().installed) {
             throw MemoryServer.failed("the dataset is not here");

@@ -89,6 +89,9 @@ public interface Side {
     /** The same for this many sessions that will serve clients. It takes those that may be serving them now. */
     void warmTraffic(int sessions);
 
+    /** Before it serves in the other store's place: the SQL port is to show each type by the number that it has been shown by there. */
+    void takeTypeNumbers();
+
     /** In the old store: has plain SQL's reads of the tables fail from now on. It waits for none. */
     void shutOutReaders();
 

@@ -25,7 +25,7 @@ public record StoredSchema(String name, String formatTable, List<List<String>> u
 
     private static final List<String> TO_SHARD_4 = List.of(
             // One step a line, in the order in which they run.
-            );
+            "shard_4_type_numbers");
 
     private static final List<String> TO_MOVE_2 = List.of(
             // One step a line, in the order in which they run.

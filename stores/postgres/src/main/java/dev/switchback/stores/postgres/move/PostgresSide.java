@@ -227,6 +227,11 @@ public record PostgresSide(
     }
 
     @Override
+    public void takeTypeNumbers() {
+        new CarriedTypeNumbers(this).take();
+    }
+
+    @Override
     public Map<String, String> uncarriedRows() {
         if (!WholeDatabase.isHeldBy(move.layout())) {
             return Map.of();

@@ -83,6 +83,7 @@ BEGIN
   END IF;
   admission := ${code}.standing_for_port() || jsonb_build_object(
     'gate', _gate || '.gate', 'has_neighbours', EXISTS (SELECT FROM ${sql}.neighbours()), 'keeps_new_tables', ${isOldOfGroup},
+    'type_numbers', (SELECT md5(string_agg(digest, '' ORDER BY place, origin)) FROM ${state}.type_numbers WHERE home = tableoid),
     'checks_every_commit', ${isOldOfGroup} OR current_setting('synchronous_standby_names') <> ''
                            OR current_setting('default_transaction_isolation') NOT LIKE 'read%committed');
   -- Names go as hex, since the session may have any encoding.

@@ -1,6 +1,16 @@
 -- A type has another number in each store, and some programs keep the first that they hear for all their connections.
 
 -- name: functions
+-- By which numbers the port shows types here. A router reads that again once `enter` gives another digest.
+CREATE OR REPLACE FUNCTION ${sql}.type_numbers() RETURNS text
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $switchback$
+BEGIN
+  RETURN (SELECT coalesce(jsonb_agg(jsonb_build_object('origin', origin, 'numbers', numbers) ORDER BY place, origin), '[]')
+          FROM ${state}.type_numbers WHERE home = tableoid);
+END $switchback$;
+GRANT EXECUTE ON FUNCTION ${sql}.type_numbers TO PUBLIC;
+
+-- Only routers of 0.6 call this.
 -- Adds what the router knows of this login to what the store does, and gives all. So routers tell each other, and the
 -- next store. A session that may not write, or would have to wait, only reads.
 CREATE OR REPLACE FUNCTION ${sql}.told_types(known text) RETURNS text LANGUAGE plpgsql SECURITY DEFINER
