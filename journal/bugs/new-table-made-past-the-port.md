@@ -40,5 +40,25 @@ Four cases of `NewcomerTablesTest`, from `whatAProcedureCommitsThereOutlastsTheD
 One more query in each look at a group's old store until `amend`, and two more transactions for each procedure that commits. Until the table has its trigger, each commit reads it whole. None was timed.
 A writer above READ COMMITTED gets `40001` if its snapshot is older than the table's last such reading.
 
+## Later: the look guards every new table
+It was L4 of 0.6's known issues: a table that only direct SQL wrote had one copy until `amend`. So had what a direct `TRUNCATE`, `ALTER TABLE` or load did to any new table, and what forced row security hid.
+
+The first plan above is now the rule, since its objection was weak: a migration tool that connects directly is refused anyway when it writes a member, such as its own table of versions.
+
+| Part | What it does |
+|---|---|
+| A guard, on the table and each partition | It judges the writer as a member's triggers do. It is a statement trigger, enabled always, so it also meets `TRUNCATE` and a replica's session, and it needs no copy of the rows. |
+| `newcomers_read.form` | The look reads a table again whenever its name, columns, files or trigger are not as when it was last read. |
+| `newcomers_written` | Under `direct_sql: allow` the guard notes a write that the row trigger misses, and the look then reads the table. |
+| `row_security = off` | The reading fails where it used to return in silence. Forced security is lifted for it, under the table's lock. If that lock is not free, the port's commit is refused. |
+
+The three regressions above stay away. A table that came with over 1 MB, TOAST included, or over 2 MB of text, gets only the guard until someone writes it. A rename is read under the new name before the old one is forgotten.
+
+Giving a large table the row trigger without reading it was rejected: the text would hold some of its rows, and a readmit would take the others for deleted.
+The counts of writes could not stand in for `newcomers_written`, since they arrive late and include refused inserts.
+
+It costs one more round trip in each look at a group's old store, and a transaction for each table that is tended. Five cases of `NewcomerTablesTest` cover it, from `whatIsWrittenOnlyPastThePortGetsItsSecondCopyToo` on.
+
 ## What is left
-A table that only direct SQL writes has one copy until `amend`. If such a write is counted during a `CALL` that commits, the table is taken for one that the call has written.
+No code of ours runs when a table is made, since an event trigger needs a superuser. So rows that are written past the port before the next look have one copy until that look, or in a large table until its next write or `amend`.
+They block cutover meanwhile. If such a write is counted during a `CALL` that commits, the table is taken for one that the call has written.

@@ -11,7 +11,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Until amend, anyone may write a moving group's new table, and its rows have two copies. */
 class NewcomerTablesTest {
@@ -192,7 +191,7 @@ class NewcomerTablesTest {
     @Test
     void whatAProcedureCommitsThereOutlastsTheDisk() throws SQLException {
         rig.old.alter(
-                "CREATE TABLE archive (id serial PRIMARY KEY); CREATE TABLE report AS SELECT 1; SELECT pg_stat_force_next_flush()");
+                "CREATE TABLE archive (id serial PRIMARY KEY); CREATE TABLE report AS SELECT repeat('x', 3 << 20); SELECT pg_stat_force_next_flush()");
         commit("CREATE TABLE queue AS SELECT 1 AS n");
         Database.Backup earlier = rig.backUp(rig.old);
         try (PortSession session = port()) {
@@ -238,11 +237,10 @@ class NewcomerTablesTest {
             other.begin().run("INSERT INTO event VALUES (2)");
             commit("SET LOCAL lock_timeout = '5s'; INSERT INTO event VALUES (1)");
         }
-        awaitInOldStore("SELECT count(*) FROM pg_trigger WHERE tgrelid = 'event'::regclass", "1");
+        awaitInOldStore("SELECT count(*) FROM pg_trigger WHERE tgname = 'switchback_newcomer_' || 'event'::regclass::oid", "1");
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void whatIsWrittenOnlyPastThePortGetsItsSecondCopyToo() throws SQLException {
         rig.old.alter("CREATE TABLE seed (n int)");
         Database.Backup earlier = rig.backUp(rig.old);
@@ -253,13 +251,77 @@ class NewcomerTablesTest {
     }
 
     @Test
+    void soDoesWhatPassesItsTrigger() throws SQLException {
+        rig.old.alter("CREATE TABLE seed AS SELECT 1 AS n");
+        awaitSecondCopy("public.seed (1)");
+        rig.old.alter("TRUNCATE seed; INSERT INTO seed VALUES (2)");
+        awaitSecondCopy("public.seed (2)");
+        rig.old.alter(WayBackTest.load("seed", "n = 3"));
+        awaitSecondCopy("public.seed (3)");
+        rig.old.alterAsSuperuser("SET session_replication_role = replica; UPDATE seed SET n = 4");
+        awaitSecondCopy("public.seed (4)");
+        rig.old.alter("ALTER TABLE seed ADD m int DEFAULT 5");
+        awaitSecondCopy("public.seed (4,5)");
+        rig.old.alter("DROP TABLE seed");
+        awaitSecondCopy("");
+    }
+
+    @Test
+    void aLargeOneIsCopiedOnlyOnceItIsWritten() throws SQLException {
+        rig.old.alter("CREATE TABLE scan AS SELECT repeat('x', 3 << 20) AS page");
+        awaitInOldStore("SELECT count(*) FROM pg_trigger WHERE tgrelid = 'scan'::regclass", "1");
+        assertThat(rig.old.texts(keptRows())).containsExactly("");
+
+        rig.old.alter("UPDATE scan SET page = 'y'");
+
+        awaitSecondCopy("public.scan (y)");
+    }
+
+    @Test
+    void byDefaultDirectSqlIsRefusedOnceALookHasFoundIt() throws SQLException {
+        try (MoveRig strict = MoveRig.ofGroup("CREATE TABLE account (id int PRIMARY KEY)")) {
+            strict.refusingDirectSql().start().fill().old.alter("""
+                    CREATE TABLE scan AS SELECT repeat('x', 3 << 20) AS page;
+                    CREATE TABLE log (n int) PARTITION BY LIST (n); CREATE TABLE any_log PARTITION OF log DEFAULT""");
+            await(strict, strict.old, "SELECT count(*) FROM pg_trigger WHERE tgname ~ 'newcomer_guard'", "3");
+
+            for (String write : List.of(
+                    "DELETE FROM scan",
+                    "TRUNCATE scan",
+                    "INSERT INTO log VALUES (1)",
+                    "TRUNCATE any_log",
+                    "SET session_replication_role = replica; INSERT INTO any_log VALUES (1)")) {
+                assertThatThrownBy(() -> strict.old.alterAsSuperuser(write)).hasMessageContaining("one copy");
+            }
+        }
+    }
+
+    @Test
+    void forcedRowSecurityHidesNoRowFromTheCopy() throws SQLException {
+        String hiding = "; ALTER TABLE %s ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY";
+        commit("CREATE TABLE secret AS SELECT 1 AS n" + hiding.formatted("secret"));
+        assertThat(rig.next.getFirst().texts(keptRows())).containsExactly("public.secret (1)");
+
+        rig.old.alter("CREATE TABLE token AS SELECT 2 AS n" + hiding.formatted("token"));
+
+        awaitSecondCopy("public.secret (1), public.token (2)");
+        assertThat(rig.old.texts("TABLE secret UNION ALL TABLE token")).isEmpty();
+    }
+
+    @Test
     void aRenamePastThePortIsNoDeletionOfItsRows() throws SQLException {
         commit("CREATE TABLE draft AS SELECT 7 AS n");
         Database.Backup earlier = rig.backUp(rig.old);
         rig.old.alter("ALTER TABLE draft RENAME TO final");
         commit("CREATE TABLE other (n int)");
+        awaitSecondCopy("public.final (7)");
 
-        assertThat(rig.restore(earlier).old.texts("TABLE draft")).containsExactly("7");
+        earlier.restore();
+        rig.readmit().awaitWaiting("public.final (n integer)");
+        assertThat(rig.old.texts("TABLE draft")).containsExactly("7");
+        rig.old.alter("ALTER TABLE draft RENAME TO final");
+
+        assertThat(rig.awaitRoutes().old.texts("TABLE final")).containsExactly("7");
     }
 
     @ParameterizedTest
@@ -374,10 +436,23 @@ class NewcomerTablesTest {
         return store.rowsOf(List.of("account", "payment", "refund", "scratch"));
     }
 
+    private static String keptRows() {
+        return "SELECT concat(string_agg(relation || ' ' || content, ', ' ORDER BY relation, content)) FROM "
+                + Names.of(Fixtures.DATASET).move() + ".newcomers";
+    }
+
+    private void awaitSecondCopy(String rows) {
+        await(rig, rig.next.getFirst(), keptRows(), rows);
+    }
+
     private void awaitInOldStore(String query, String wanted) {
+        await(rig, rig.old, query, wanted);
+    }
+
+    private static void await(MoveRig rig, Database store, String query, String wanted) {
         rig.awaitUntil(() -> {
             try {
-                return List.of(wanted).equals(rig.old.texts(query));
+                return List.of(wanted).equals(store.texts(query));
             } catch (SQLException e) {
                 throw new IllegalStateException(e);
             }

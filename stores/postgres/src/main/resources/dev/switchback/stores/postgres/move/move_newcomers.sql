@@ -58,8 +58,50 @@ BEGIN
 END $switchback$;
 REVOKE ALL ON FUNCTION ${move}.newcomer_written FROM PUBLIC;
 
--- Those that have been read whole, and under which names. One awaits the trigger until it has no other writer.
-CREATE TABLE ${code}.newcomers_read (id oid PRIMARY KEY, name text NOT NULL, awaits_trigger boolean NOT NULL);
+-- Those that have been read whole or guarded, and in which name and form. One awaits the trigger until it has no other writer.
+CREATE TABLE ${code}.newcomers_read (id oid PRIMARY KEY, name text NOT NULL, awaits_trigger boolean NOT NULL, form text NOT NULL);
+
+-- A row for each statement that has passed the guard and not the trigger, until its table is read whole.
+CREATE TABLE ${code}.newcomers_written (id oid NOT NULL);
+ALTER TABLE ${code}.newcomers_written REPLICA IDENTITY FULL;
+
+CREATE FUNCTION ${code}.newcomer_trigger_fires(_table oid) RETURNS boolean LANGUAGE sql STABLE
+RETURN (SELECT tgenabled = 'O' AND current_setting('session_replication_role') <> 'replica'
+        FROM pg_trigger WHERE (tgrelid, tgname) = (_table, 'switchback_newcomer_' || _table));
+
+-- The guard judges a writer as a member's triggers do. It needs no copy of the rows, and also meets a TRUNCATE and a replica's session.
+-- It outlasts these functions as the trigger does.
+CREATE OR REPLACE FUNCTION ${move}.newcomer_guarded() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER ${pinned} AS $switchback$
+DECLARE
+  _table oid := coalesce(pg_partition_root(TG_RELID), TG_RELID);
+BEGIN
+  IF TG_NAME <> 'switchback_newcomer_guard_' || _table OR to_regproc(${codeName} || '.guard_newcomer') IS NULL THEN
+    RETURN NULL;
+  END IF;
+  IF NOT ${code}.is_agent() AND ${code}.newcomer_name(_table) <> ALL (${code}.member_names()) THEN
+    PERFORM ${code}.admit_writer(${code}.enter_slices(true, '{0}'));
+    INSERT INTO ${code}.newcomers_written SELECT _table WHERE ${code}.newcomer_trigger_fires(_table) IS NOT TRUE;
+  END IF;
+  RETURN NULL;
+END $switchback$;
+REVOKE ALL ON FUNCTION ${move}.newcomer_guarded FROM PUBLIC;
+
+-- Each partition needs its own. One that the owner has turned off stays so, and the table's form then tells of the load.
+CREATE FUNCTION ${code}.guard_newcomer(_table regclass) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  EXECUTE (
+    SELECT concat(string_agg(format(
+      'CREATE OR REPLACE TRIGGER %2$I BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %1$s EXECUTE FUNCTION %3$s.newcomer_guarded();'
+      'ALTER TABLE ONLY %1$s ENABLE ALWAYS TRIGGER %2$I;', id, name, ${moveName}), ''))
+    FROM (SELECT _table UNION SELECT relid FROM pg_partition_tree(_table)) m(id), concat('switchback_newcomer_guard_', _table::oid) name
+    WHERE NOT EXISTS (SELECT FROM pg_trigger WHERE (tgrelid, tgname) = (id, name) AND tgenabled IN ('A', 'D')));
+END $switchback$;
+
+CREATE FUNCTION ${code}.note_newcomer(_table regclass, _awaits_trigger boolean) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  INSERT INTO ${code}.newcomers_read VALUES (_table, ${code}.newcomer_name(_table), _awaits_trigger, ${code}.newcomer_form(_table))
+  ON CONFLICT (id) DO UPDATE SET name = excluded.name, awaits_trigger = excluded.awaits_trigger, form = excluded.form;
+END $switchback$;
 
 -- It changes with whatever the trigger misses and the catalog shows. With no trigger it has the counts of writes, with those that
 -- this session has yet to report.
@@ -91,8 +133,7 @@ CREATE FUNCTION ${code}.keep_newcomer(_table regclass, _altered boolean) RETURNS
 DECLARE
   _name text := ${code}.newcomer_name(_table);
   _columns text := ${code}.columns_of(_table, '%I %s');
-  _fires boolean := (SELECT tgenabled = 'O' AND current_setting('session_replication_role') <> 'replica'
-                     FROM pg_trigger WHERE (tgrelid, tgname) = (_table, 'switchback_newcomer_' || _table::oid));
+  _fires boolean := ${code}.newcomer_trigger_fires(_table);
 BEGIN
   IF _fires IS NULL THEN
     PERFORM ${code}.read_newcomer(_table, NOT ${code}.give_newcomer_trigger(_table));
@@ -103,18 +144,28 @@ BEGIN
   END IF;
 END $switchback$;
 
+-- Forced row security would hide rows from our role, which may act as the owner. Nobody sees it lifted, since the lock is kept.
+CREATE FUNCTION ${code}.lift_row_security(_table regclass) RETURNS text LANGUAGE plpgsql AS $switchback$
+BEGIN
+  EXECUTE format('LOCK ONLY %1$s NOWAIT; ALTER TABLE %1$s NO FORCE ROW LEVEL SECURITY', _table);
+  RETURN format('ALTER TABLE %s FORCE ROW LEVEL SECURITY', _table);
+EXCEPTION WHEN lock_not_available OR object_in_use THEN
+  RAISE feature_not_supported USING
+    MESSAGE = format('switchback: row-level security hides rows of the new table %s from the role %I, so they would have one copy', _table, current_user),
+    HINT = 'Run this when nobody else uses the table, and after SET CONSTRAINTS ALL IMMEDIATE. Or give that role BYPASSRLS.';
+END $switchback$;
+
 -- Makes the text equal to the table. Its note has those who do that take turns, and fails one whose snapshot lacks another's work.
-CREATE FUNCTION ${code}.read_newcomer(_table regclass, _awaits_trigger boolean) RETURNS void LANGUAGE plpgsql ${pinned} AS $switchback$
+CREATE FUNCTION ${code}.read_newcomer(_table regclass, _awaits_trigger boolean) RETURNS void
+LANGUAGE plpgsql ${pinned} SET row_security = off AS $switchback$
 DECLARE
   _name text := ${code}.newcomer_name(_table);
   _columns text := ${code}.columns_of(_table, '%I %s');
+  _forcing text := CASE WHEN row_security_active(_table) THEN ${code}.lift_row_security(_table) ELSE '' END;
   _ids uuid[];
 BEGIN
-  IF row_security_active(_table) THEN
-    RETURN;
-  END IF;
-  INSERT INTO ${code}.newcomers_read VALUES (_table, _name, _awaits_trigger)
-  ON CONFLICT (id) DO UPDATE SET name = excluded.name, awaits_trigger = excluded.awaits_trigger;
+  PERFORM ${code}.note_newcomer(_table, _awaits_trigger);
+  DELETE FROM ${code}.newcomers_written WHERE id = _table;
   EXECUTE format($sql$
     WITH differing AS MATERIALIZED (
       SELECT id, content FROM (SELECT *, row_number() OVER (PARTITION BY columns, content) FROM %1$s WHERE relation = $1) kept
@@ -124,6 +175,7 @@ BEGIN
     come AS (INSERT INTO %1$s (relation, columns, content) SELECT $1, $2, content FROM differing WHERE id IS NULL RETURNING id)
     SELECT ARRAY(TABLE gone UNION ALL TABLE come)$sql$, ${newcomersName}, CASE WHEN pg_partition_root(_table) IS NULL THEN 'ONLY ' ELSE '' END || _name)
   INTO _ids USING _name, _columns;
+  EXECUTE _forcing;
   PERFORM ${code}.post_newcomers(_ids);
 END $switchback$;
 

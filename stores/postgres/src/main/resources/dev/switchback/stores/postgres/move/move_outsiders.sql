@@ -97,21 +97,73 @@ BEGIN
   END IF;
 END $switchback$;
 
--- For an agent's look: gives the trigger to the tables whose writers overlapped.
-CREATE FUNCTION ${code}.tend_newcomers() RETURNS void LANGUAGE plpgsql ${pinned} SET lock_timeout = '100ms' AS $switchback$
-DECLARE
-  _table regclass;
+-- For an agent's look: the new tables that it has not seen as they are. It first forgets those that have gone.
+CREATE FUNCTION ${code}.untended_newcomers(_shape_changed boolean) RETURNS SETOF oid LANGUAGE plpgsql ${pinned} SET lock_timeout = '100ms' AS $switchback$
 BEGIN
-  FOR _table IN SELECT id FROM ${code}.newcomers_read WHERE awaits_trigger AND id IN (SELECT ${code}.new_tables()) ORDER BY 1 LOOP
-    BEGIN
-      PERFORM pg_advisory_xact_lock_shared(${structureLock}), pg_advisory_xact_lock_shared(${fenceLock});
-      EXECUTE format('LOCK %s IN SHARE ROW EXCLUSIVE MODE', _table);
-      PERFORM ${code}.keep_newcomer(_table, true);
-    -- One table's trouble, such as an event trigger's refusal, must not fail the look.
-    EXCEPTION WHEN OTHERS THEN
+  BEGIN
+    PERFORM pg_advisory_xact_lock_shared(${structureLock});
+    DELETE FROM ${code}.newcomers_read
+    WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = id AND NOT relispartition) AND EXISTS (SELECT FROM ${code}.valid_fences WHERE authority);
+    IF FOUND THEN
+      PERFORM ${code}.forget_gone_newcomers();
+    END IF;
+  EXCEPTION WHEN lock_not_available OR SQLSTATE 'SB421' THEN
+    RETURN;
+  END;
+  IF _shape_changed THEN
+    RETURN QUERY
+      SELECT t::oid FROM ${code}.new_tables() t LEFT JOIN ${code}.newcomers_read ON id = t
+      WHERE awaits_trigger OR form IS DISTINCT FROM ${code}.newcomer_form(t) OR t IN (TABLE ${code}.newcomers_written)
+         OR NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = t AND tgname = 'switchback_newcomer_guard_' || t::oid);
+  END IF;
+END $switchback$;
+
+-- The port waits while a copy lands, so a large table that came with its rows is not read unless someone writes it.
+CREATE FUNCTION ${code}.is_worth_reading(_table regclass) RETURNS boolean LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _is_small boolean;
+BEGIN
+  IF ${code}.newcomer_trigger_fires(_table) IS NOT NULL OR _table IN (TABLE ${code}.newcomers_written)
+     OR EXISTS (SELECT FROM ${code}.newcomers_read WHERE id = _table AND awaits_trigger)
+     OR EXISTS (SELECT FROM ${move}.newcomers WHERE relation = ${code}.newcomer_name(_table)) THEN
+    RETURN true;
+  END IF;
+  IF (SELECT sum(pg_table_size(id)) > 1 << 20 FROM (SELECT _table UNION SELECT relid FROM pg_partition_tree(_table)) m(id)) THEN
+    RETURN false;
+  END IF;
+  -- Its values may be compressed.
+  EXECUTE format('SELECT coalesce(sum(octet_length(ROW(t.*)::text)), 0) <= 2 << 20 FROM %s t', _table) INTO _is_small;
+  RETURN _is_small;
+END $switchback$;
+
+-- Guards one of those, and makes its text equal to it. Each has a transaction of its own, since its writers wait for that.
+CREATE FUNCTION ${code}.tend_newcomer(_table regclass) RETURNS void LANGUAGE plpgsql ${pinned} SET lock_timeout = '100ms' AS $switchback$
+DECLARE
+  _is_as_read boolean;
+BEGIN
+  PERFORM pg_advisory_xact_lock_shared(${structureLock}), pg_advisory_xact_lock_shared(${fenceLock});
+  EXECUTE format('LOCK %s IN SHARE ROW EXCLUSIVE MODE', _table);
+  IF _table NOT IN (SELECT ${code}.new_tables()) THEN
+    RETURN;
+  END IF;
+  _is_as_read := _table NOT IN (TABLE ${code}.newcomers_written) AND EXISTS (
+    SELECT FROM ${code}.newcomers_read WHERE id = _table AND NOT awaits_trigger AND form = ${code}.newcomer_form(_table));
+  PERFORM ${code}.guard_newcomer(_table);
+  BEGIN
+    IF _is_as_read THEN
       NULL;
-    END;
-  END LOOP;
+    ELSIF ${code}.is_worth_reading(_table) THEN
+      PERFORM ${code}.keep_newcomer(_table, true), ${code}.forget_gone_newcomers();
+    ELSE
+      PERFORM ${code}.note_newcomer(_table, false);
+    END IF;
+  -- It keeps its guard, and the next look tries again.
+  EXCEPTION WHEN feature_not_supported THEN
+    NULL;
+  END;
+-- One table's trouble, such as an event trigger's refusal, must not fail the look. The table blocks cutover all the same.
+EXCEPTION WHEN OTHERS THEN
+  NULL;
 END $switchback$;
 
 -- name: before_commits
