@@ -237,7 +237,8 @@ class NewcomerTablesTest {
             other.begin().run("INSERT INTO event VALUES (2)");
             commit("SET LOCAL lock_timeout = '5s'; INSERT INTO event VALUES (1)");
         }
-        awaitInOldStore("SELECT count(*) FROM pg_trigger WHERE tgname = 'switchback_newcomer_' || 'event'::regclass::oid", "1");
+        awaitInOldStore(
+                "SELECT count(*) FROM pg_trigger WHERE tgname = 'switchback_newcomer_' || 'event'::regclass::oid", "1");
     }
 
     @Test

@@ -94,7 +94,17 @@ final class Rig implements AutoCloseable {
     }
 
     Rig adopt() {
-        slicing = driver.inspect(new Inspection.OfDataset(store, dataset));
+        return adopt(driver.inspect(new Inspection.OfDataset(store, dataset)));
+    }
+
+    /** The other shard has no database. */
+    Rig adoptAsFirstOfTwoShards() {
+        Slicing found = driver.inspect(new Inspection.OfDataset(store, dataset));
+        return adopt(new Slicing(found.keyColumns(), found.column(), found.type(), found.rule(), List.of(), 2, null));
+    }
+
+    private Rig adopt(Slicing adopted) {
+        slicing = adopted;
         layout = Layout.adopted(LayoutId.addedAt(epoch.next()), dataset);
         return order(Stage.ADOPTING, null, layout);
     }

@@ -28,15 +28,6 @@ class RulesAcrossShardsTest {
         assertStillRefused("int UNIQUE", "UPDATE people SET other = 3 - other");
     }
 
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void aShardRefusesAnothersRow() throws SQLException {
-        String schema = "CREATE TABLE people (id int PRIMARY KEY);";
-        try (MoveRig rig = new MoveRig(List.of(schema + "INSERT INTO people VALUES (2)", schema), PEOPLE, BY_ID)) {
-            assertThatThrownBy(() -> rig.old.write("UPDATE people SET id = 1")).isInstanceOf(SQLException.class);
-        }
-    }
-
     private static void assertStillRefused(String column, String write) throws SQLException {
         try (MoveRig rig = new MoveRig(
                 "CREATE TABLE people (id int PRIMARY KEY, other %s); INSERT INTO people VALUES (1, 1), (2, 2)"

@@ -119,7 +119,9 @@ class StrayRecordsTest {
                         .toList(),
                 NOTES,
                 new Placement("id", Placement.Rule.MODULO, List.of()))) {
-            rig.old.write("INSERT INTO notes VALUES (1, 'stray'), (3, 'stray')");
+            rig.old.alter("""
+                    ALTER TABLE notes DISABLE TRIGGER USER; INSERT INTO notes VALUES (1, 'stray'), (3, 'stray'); ALTER TABLE notes ENABLE TRIGGER USER""");
+            rig.old.write("UPDATE notes SET body = body WHERE id = 1");
             rig.start().fill().repair(MigrationOrders.RepairSource.NEW);
 
             assertThat(rig.faultyKeys("differences")).containsExactlyInAnyOrder("1", "3");

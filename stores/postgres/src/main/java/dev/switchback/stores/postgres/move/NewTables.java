@@ -8,7 +8,8 @@ record NewTables(Session session, Names names) {
 
     /** Guards and copies what has been made or changed past the port. */
     void tend(boolean shapeChanged) {
-        for (String table : session.texts(names.template().fill("SELECT ${code}.untended_newcomers(?)"), shapeChanged)) {
+        for (String table :
+                session.texts(names.template().fill("SELECT ${code}.untended_newcomers(?)"), shapeChanged)) {
             session.texts(names.template().fill("SELECT ${code}.tend_newcomer(?::oid)"), table);
         }
     }

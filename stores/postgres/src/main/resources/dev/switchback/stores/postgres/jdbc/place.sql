@@ -5,7 +5,8 @@ CREATE FUNCTION ${state}.require_shard(_number integer, _store text DEFAULT ${st
 LANGUAGE plpgsql AS $place$
 BEGIN
   IF _number <> ${shard} OR _store <> ${store} THEN
-    RAISE SQLSTATE 'SB400' USING MESSAGE = 'this is the database of ' || ${shardName} || ', not of ' || _store || '-' || _number;
+    RAISE SQLSTATE 'SB400' USING MESSAGE = 'this is the database of ' || ${shardName} || ', not of ' || _store || '-' || _number,
+      HINT = 'Send each row to the shard that its placement names, and see that this connection leads there.';
   END IF;
   RETURN true;
 END $place$;

@@ -1,7 +1,5 @@
 package dev.switchback.stores.postgres.codegen.capture;
 
-import dev.switchback.protocol.spec.Slicing;
-import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.codegen.blueprint.Blueprint;
 import dev.switchback.stores.postgres.sql.Sql;
@@ -26,10 +24,7 @@ record SoleLayoutCode(Blueprint blueprint) {
     }
 
     String functions() {
-        Slicing slicing = blueprint.keys().slicing();
-        String shardOfK = slicing.shards() == 1 ? "0" : Keys.shardOf(slicing, "k.k" + (slicing.column() + 1));
-        List<String> parts = new ArrayList<>(
-                List.of(blueprint.template().with("shardOfK", shardOfK).render(TEMPLATES + "functions")));
+        List<String> parts = new ArrayList<>(List.of(blueprint.template().render(TEMPLATES + "functions")));
         for (MappedTable table : blueprint.old().tables()) {
             for (TriggerEvent event : TriggerEvent.values()) {
                 parts.add(written(table, event));
@@ -46,10 +41,13 @@ record SoleLayoutCode(Blueprint blueprint) {
                 .with("unadmitted", base.render("codegen/capture/unfenced#unadmitted"))
                 .with("onConflict", base.render(TEMPLATES + "on_conflict"));
         String one = ifAtMost(template, 1, keys.of(event.transitionTables().getLast()) + " LIMIT 1");
-        if (event == TriggerEvent.UPDATE) {
-            one += template.with("oldKeys", keys.of(TriggerEvent.OLD_ROWS)).render(TEMPLATES + "and_key_stays");
-        }
-        String few = ifAtMost(template, FEW_ROWS, keys.ofFirst(event, FEW_ROWS));
+        OwnShard ownShard = new OwnShard(keys);
+        one += event == TriggerEvent.UPDATE
+                ? template.with("oldKeys", keys.of(TriggerEvent.OLD_ROWS)).render(TEMPLATES + "and_key_stays")
+                : ownShard.andHoldsForFirst(event, 1);
+        String few = ifAtMost(template, FEW_ROWS, keys.ofFirst(event, FEW_ROWS))
+                + ownShard.andHoldsForFirst(event, FEW_ROWS);
+        String many = "(" + keys.all(event) + ") k WHERE true" + ownShard.andHolds(event);
         return template.with("function", functionOf(table, event))
                 .with(
                         "lockRoots",
@@ -59,15 +57,9 @@ record SoleLayoutCode(Blueprint blueprint) {
                                         .with("batches", Sql.literal(keys.batches(event.transitionTables())))
                                         .with("first", keys.ofFirst(event, FEW_ROWS))
                                         .render(TEMPLATES + "lock_roots"))
-                .with(
-                        "requireOwnShard",
-                        event == TriggerEvent.INSERT
-                                        && blueprint.keys().slicing().shards() > 1
-                                ? template.with("keys", keys.of(rows)).render(TEMPLATES + "require_own_shard")
-                                : "")
                 .with("bumpOne", bump(template, one, "epoch_of_one"))
                 .with("bumpFew", bump(template, few, "epoch_of_one"))
-                .with("bumpMany", Sql.literal(bump(template, "(" + keys.all(event) + ") k", "epoch_of_many")))
+                .with("bumpMany", Sql.literal(bump(template, many, "epoch_of_many")))
                 .with("noting", keys.notes(event, query -> "EXECUTE " + Sql.literal(query)))
                 .render(TEMPLATES + "written");
     }

@@ -63,6 +63,7 @@ public final class TriggerCode {
                         "matches",
                         blueprint.keys().matches("t.", blueprint.old().root().key()))
                 .render("codegen/capture/written#lock_roots_first"));
+        parts.add(OwnShard.functions(blueprint));
         if (sole.applies()) {
             parts.add(sole.functions());
         }

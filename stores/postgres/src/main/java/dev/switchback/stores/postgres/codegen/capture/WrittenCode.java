@@ -108,6 +108,7 @@ final class WrittenCode {
 
     private String collect(TriggerEvent event) {
         return template.with("rows", keys.rows(event.everyRow()))
+                .with("requireOwnShard", new OwnShard(keys).require(event))
                 .with("most", KeyBatches.SIZE)
                 .with("first", keys.ofFirst(event, KeyBatches.SIZE))
                 .with("batches", keys.batches(event.transitionTables()))

@@ -19,7 +19,11 @@ record WrittenRows(SqlTemplate ofTrigger, WrittenKeys keys, MirrorRowCode mirror
     private String theOnly(TriggerEvent event) {
         return template()
                 .with("rows", keys.rows(event.everyRow()))
-                .with("andStays", event == TriggerEvent.UPDATE ? template().render(TEMPLATES + "and_stays") : "")
+                .with(
+                        "andIsPlaced",
+                        event == TriggerEvent.UPDATE
+                                ? template().render(TEMPLATES + "and_stays")
+                                : new OwnShard(keys).andHoldsForFirst(event, 1))
                 .render(TEMPLATES + "the_only");
     }
 
@@ -27,6 +31,7 @@ record WrittenRows(SqlTemplate ofTrigger, WrittenKeys keys, MirrorRowCode mirror
         List<String> parts = mirror.addressParts();
         SqlTemplate template = template();
         return template.with("parts", String.join(", ", parts))
+                .with("requireOwnShard", new OwnShard(keys).require(event))
                 .with(
                         "keyParts",
                         String.join(", ", parts.subList(0, mirror.old().key().size())))

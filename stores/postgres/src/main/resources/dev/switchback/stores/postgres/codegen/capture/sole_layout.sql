@@ -8,8 +8,6 @@
 -- A body of this kind is bound to its operators now, and the planner puts it in line.
 CREATE FUNCTION ${code}.slice_of(k ${code}.key) RETURNS integer STABLE RETURN ${sliceOfK};
 
-CREATE FUNCTION ${code}.shard_of(k ${code}.key) RETURNS integer STABLE RETURN ${shardOfK};
-
 CREATE FUNCTION ${code}.enter_on_own_path() RETURNS boolean LANGUAGE plpgsql ${pinned} AS $switchback$
 BEGIN
   RETURN ${code}.enter();
@@ -26,7 +24,6 @@ BEGIN
   IF pg_catalog.current_setting('transaction_isolation') OPERATOR(pg_catalog.<>) 'read committed' THEN
     PERFORM ${code}.enter_on_own_path() FROM ${rows} LIMIT 1;
   END IF;
-${requireOwnShard}
 ${lockRoots}
   ${bumpOne};
   IF FOUND THEN
@@ -43,12 +40,6 @@ ${noting}
   EXECUTE ${bumpMany};
   RETURN NULL;
 END $switchback$;
-
--- name: require_own_shard
-  -- No read by its key would find the row here.
-  IF ${code}.is_port() THEN
-    PERFORM ${state}.require_shard(${code}.shard_of(ROW(${keyOfK}))) FROM (${keys}) k;
-  END IF;
 
 -- name: lock_roots
   IF EXISTS (SELECT FROM ${rows} OFFSET ${most}) THEN

@@ -77,6 +77,7 @@ ${delete}
   END IF;
 
 -- name: collect
+${requireOwnShard}
     _keys := CASE WHEN NOT EXISTS (SELECT FROM ${rows} t OFFSET ${most}) THEN ARRAY(SELECT ROW(${keyNames})::${code}.key FROM (${first}) k) END;
     IF _keys IS NULL THEN
       OPEN _batches NO SCROLL FOR ${batches};

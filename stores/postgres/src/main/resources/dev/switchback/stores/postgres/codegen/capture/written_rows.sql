@@ -38,7 +38,7 @@ ${findAll}
 
 -- name: the_only
       SELECT ${address} INTO _at FROM (SELECT * FROM ${rows} t LIMIT 1) t
-      WHERE NOT EXISTS (SELECT FROM ${rows} t OFFSET 1) AND NOT (${unadmitted})${andStays};
+      WHERE NOT EXISTS (SELECT FROM ${rows} t OFFSET 1) AND NOT (${unadmitted})${andIsPlaced};
 
 -- name: and_stays
  AND record_image_eq(ROW(${address}), (SELECT ROW(${address}) FROM ${newRows} t LIMIT 1))
@@ -46,6 +46,7 @@ ${findAll}
 -- name: all
 -- Records come in the order in which writers take version rows. Within each, rows that have gone give up their unique
 -- values first, and the latest of those goes first, since it may refer to the others.
+${requireOwnShard}
       OPEN _batches NO SCROLL FOR
       SELECT ROW(${parts})::${addressType} AS _address, bool_or(NOT is_new) AS _before, bool_or(is_new) AS _after,
              row_number() OVER in_record = 1 AS _first, NOT (${unadmitted}) AS _admitted
