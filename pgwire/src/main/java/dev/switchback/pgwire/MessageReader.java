@@ -108,11 +108,6 @@ public final class MessageReader {
         return unread.readSlice(bytes);
     }
 
-    /** While the policy is being asked: the beginning of that message's body. */
-    public ByteBuf peekBody() {
-        return unread.slice(unread.readerIndex() + Wire.HEADER_BYTES, SMALL_BYTES - Wire.HEADER_BYTES);
-    }
-
     public boolean isGathering() {
         return gathered != null;
     }

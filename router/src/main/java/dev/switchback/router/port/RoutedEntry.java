@@ -22,6 +22,7 @@ final class RoutedEntry implements Entry {
     private final String unsettledSql;
     private final Alibis alibis;
     private final String outwaitOrphansSql;
+    private final String requireNoOrphansSql;
     private final String beforeCommitSql;
     private final String sealSql;
     private final String pass;
@@ -55,6 +56,7 @@ final class RoutedEntry implements Entry {
         this.unsettledSql = calls.unsettled(links);
         this.alibis = admission.givesAlibis() ? calls.alibis(links) : Alibis.NONE;
         this.outwaitOrphansSql = calls.outwaitOrphans(links);
+        this.requireNoOrphansSql = calls.requireNoOrphans(links);
         this.beforeCommitSql = calls.beforeCommit();
         this.sealSql = calls.seal(admission.gaps());
         this.pass = pass;
@@ -193,6 +195,11 @@ final class RoutedEntry implements Entry {
     @Override
     public String outwaitOrphansSql() {
         return outwaitOrphansSql;
+    }
+
+    @Override
+    public String requireNoOrphansSql() {
+        return requireNoOrphansSql;
     }
 
     @Override

@@ -26,6 +26,10 @@ record StoreCalls(String dataset) {
         return ofLinks("outwait_orphans", links);
     }
 
+    String requireNoOrphans(List<Integer> links) {
+        return ofLinks("require_no_orphans", links);
+    }
+
     String copiesRead(List<String> datasets) {
         return "SELECT "
                 + function("copies_read('{"

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The transaction block that the client believes itself in. A server hears of it only with its first statement.
+ * The transaction block that the client believes itself in. See {@link EmptyBlock} for when a server hears of it.
  *
  * @param modes such as {@code read only}, with no two that say different things of one matter
  * @param hasFailed the port refused that first statement, so no server knows that the block has failed
@@ -53,9 +53,10 @@ record Block(boolean isOpen, List<String> modes, boolean hasFailed, List<String>
         if (inherited.isEmpty()) {
             return List.of(modes.isEmpty() ? "BEGIN" : "BEGIN " + String.join(", ", modes));
         }
-        return List.of(
-                "BEGIN " + String.join(", ", inherited),
-                "COMMIT AND CHAIN",
-                "SET TRANSACTION " + String.join(", ", modes));
+        return List.of("BEGIN " + String.join(", ", inherited), "COMMIT AND CHAIN", setModesSql());
+    }
+
+    String setModesSql() {
+        return "SET TRANSACTION " + String.join(", ", modes);
     }
 }

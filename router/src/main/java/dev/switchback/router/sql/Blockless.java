@@ -3,9 +3,15 @@ package dev.switchback.router.sql;
 import dev.switchback.pgwire.Diagnostic;
 import dev.switchback.pgwire.SqlState;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** A statement that runs in no block commits before the port can seal it. After cutover only upkeep may do that. */
-final class Blockless {
+/**
+ * Leave for the next statement to run in no block, where it commits before the port can check or seal it. After cutover only upkeep may.
+ *
+ * @param entry it holds for this one alone, whose gate has just been passed
+ * @param before of a procedure: what {@link Entry.AroundProcedure#before} gave, if the store has that
+ */
+record Blockless(Entry entry, @Nullable Answer before) {
     static final Diagnostic REFUSAL = PortErrors.of(
             SqlState.FEATURE_NOT_SUPPORTED,
             "from cutover until contract a statement that commits by itself cannot run, since a rollback would lose"
@@ -14,12 +20,13 @@ final class Blockless {
     /** The server names the command in every language, and puts nothing of the client's in this message. */
     private static final Pattern UPKEEP = Pattern.compile("VACUUM|REINDEX|CLUSTER|DISCARD");
 
-    private Blockless() {}
+    /** The server has refused the client's own statement for being in a block, which it does before any of that has run. */
+    static boolean isAskedFor(Diagnostic error) {
+        return error.routine().equals("PreventInTransactionBlock")
+                && error.context().isEmpty();
+    }
 
-    /** By the error that the statement got inside a block. */
-    static boolean mayChangeTheStore(Diagnostic error) {
-        return error.is(SqlState.INVALID_TRANSACTION_TERMINATION)
-                || (error.routine().equals("PreventInTransactionBlock")
-                        && !UPKEEP.matcher(error.message()).find());
+    static boolean isUpkeep(Diagnostic error) {
+        return UPKEEP.matcher(error.message()).find();
     }
 }

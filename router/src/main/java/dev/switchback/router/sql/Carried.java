@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -154,10 +155,10 @@ final class Carried {
         types.askNames(server);
         SessionRoutines routines = new SessionRoutines(clues, server);
         read(server, true, wasRead -> {
-            boolean wasUntraceable = clues.isUntraceable();
+            String hiddenBefore = clues.hiddenAnchor();
             Effect effect = routines.judge();
             boolean isComplete = clues.settings().size() + clues.mentions().size() == namesBefore
-                    && clues.isUntraceable() == wasUntraceable;
+                    && Objects.equals(clues.hiddenAnchor(), hiddenBefore);
             Consumer<Boolean> finish = isRead -> {
                 hasRun = !routines.wereRead() || !isRead;
                 then.accept(effect);
@@ -177,7 +178,7 @@ final class Carried {
         List<HeldCursor> held = new ArrayList<>(0);
         settings.clear();
         heldBytes = 0;
-        String found = clues.isUntraceable() ? "a setting whose name its SQL does not show" : null;
+        String found = clues.hiddenAnchor();
         boolean hasChannels = false;
         for (List<@Nullable String> row : rows) {
             String name = String.valueOf(row.get(1));

@@ -13,7 +13,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A client's messages in their order, with simple queries cut into pieces. It keeps those that may have to be sent again. */
@@ -25,9 +24,7 @@ final class ClientMessages implements MessageReader.Policy {
     private static final int BYTES_PER_MESSAGE = 48;
     private static final String TYPES = "BCDEFHPQSXcdf";
 
-    private final SessionMemory memory;
     private final SessionMemory.Intake intake;
-    private final Predicate<String> isCall;
     private final Function<CharSequence, StatementCutter> cutters;
     private final MessageReader reader = new MessageReader(this);
     private final ArrayDeque<Message> returned = new ArrayDeque<>(2);
@@ -35,18 +32,12 @@ final class ClientMessages implements MessageReader.Policy {
     private @Nullable List<Message> replay;
     private long replayBytes;
 
-    /** Those of a Bind that was gathered so that it could be kept. */
-    private long argumentBytes;
-
     private @Nullable Query query;
     private boolean midMessage;
 
-    /** @param isCall whether the prepared statement of that name calls a procedure */
-    ClientMessages(SessionMemory memory, Function<CharSequence, StatementCutter> cutters, Predicate<String> isCall) {
-        this.isCall = isCall;
+    ClientMessages(SessionMemory memory, Function<CharSequence, StatementCutter> cutters) {
         // The session asks for its next message after any event.
         this.intake = memory.new Intake(COPIES, () -> {});
-        this.memory = memory;
         this.cutters = cutters;
     }
 
@@ -55,15 +46,10 @@ final class ClientMessages implements MessageReader.Policy {
         return intake.admits(bytes);
     }
 
-    /** If the procedure turns out to commit, it is sent again outside a block. */
-    private boolean bindsACall(int bytes) {
-        return bytes <= memory.longestWhole() && isCall.test(Wire.readText(Wire.skipText(reader.peekBody())));
-    }
-
     /** SQL has to be read whole. */
     @Override
     public boolean streams(char type, int bytes) {
-        if (type == Frontend.QUERY || type == Frontend.PARSE || (type == Frontend.BIND && bindsACall(bytes))) {
+        if (type == Frontend.QUERY || type == Frontend.PARSE) {
             return false;
         }
         if (type == Frontend.BIND || type == Frontend.COPY_DATA || type == Frontend.FUNCTION_CALL) {
@@ -106,7 +92,7 @@ final class ClientMessages implements MessageReader.Policy {
         }
         query = new Query(message);
         return query.commitsMidway()
-                ? new Message(Frontend.QUERY, message.bytes(), true, Statement.of(Statement.Kind.SCRIPT))
+                ? new Message(Frontend.QUERY, message.bytes(), true, Statement.of(Statement.Kind.SCRIPT), false)
                 : query.nextPiece();
     }
 
@@ -123,7 +109,8 @@ final class ClientMessages implements MessageReader.Policy {
         ByteBuf bytes = part.bytes();
         boolean isOwnBuffer =
                 part.isLast() && bytes.readableBytes() > MessageReader.SMALL_BYTES && bytes.unwrap() == null;
-        return new Message(part.type(), isOwnBuffer ? bytes.array() : ByteBufUtil.getBytes(bytes), part.isLast(), null);
+        return new Message(
+                part.type(), isOwnBuffer ? bytes.array() : ByteBufUtil.getBytes(bytes), part.isLast(), null, false);
     }
 
     /** From now on {@link #nextPart} gives the rest of this message, if it has more. */
@@ -131,7 +118,6 @@ final class ClientMessages implements MessageReader.Policy {
         midMessage = !message.isWhole();
         if (replay != null && fitsReplay(message)) {
             replay.add(message);
-            argumentBytes = bringsArguments(message) ? weight(message) : argumentBytes;
             replayBytes += weight(message);
         } else {
             endReplay();
@@ -180,14 +166,7 @@ final class ClientMessages implements MessageReader.Policy {
     /** The first always does, if it is whole, since it is held anyway. */
     boolean fitsReplay(Message message) {
         return message.isWhole()
-                && (replayBytes == 0
-                        || replayBytes - argumentBytes + weight(message) <= REPLAY_BYTES
-                        || bringsArguments(message)
-                        || isSync(message));
-    }
-
-    private boolean bringsArguments(Message message) {
-        return argumentBytes == 0 && message.type() == Frontend.BIND && weight(message) > REPLAY_BYTES / 2;
+                && (replayBytes == 0 || replayBytes + weight(message) <= REPLAY_BYTES || isSync(message));
     }
 
     private static boolean isSync(Message message) {
@@ -250,7 +229,7 @@ final class ClientMessages implements MessageReader.Policy {
                 Frontend.query(Unpooled.wrappedBuffer(bytes).clear(), sql.subSequence(start, piece.end(), false));
             }
             start = piece.end();
-            return new Message(Frontend.QUERY, bytes, true, piece.statement());
+            return new Message(Frontend.QUERY, bytes, true, piece.statement(), !isCut);
         }
     }
 }

@@ -83,7 +83,7 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Server
         this.clues = new SessionClues(credentials.parameters());
         this.types = new TypeNumbers(credentials.parameters());
         this.prepared = new Prepared(this::cutter, clues, types);
-        this.inbox = new ClientMessages(memory, this::cutter, prepared::isCall);
+        this.inbox = new ClientMessages(memory, this::cutter);
         this.carried = new Carried(clues, prepared, types.unlisted());
         this.programTypes =
                 new ProgramTypes(() -> sessions.toldTypes(database.dataset(), credentials.user()), types, credentials);
@@ -185,6 +185,9 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Server
 
     private void keepStateKnown() {
         Upstream server = seat.server();
+        if (server != null && server.hasEmptyBlock()) {
+            return;
+        }
         Entry entry = seat.entry();
         if (server != null && entry != null && programTypes.hasNews()) {
             programTypes.agreeWith(server, entry);

@@ -324,6 +324,9 @@ final class ClueScan {
         hasCall |= !MERELY_READING.contains(function);
         if (function.equals("set_config")) {
             seeSetConfig(arguments(argumentsStart));
+        } else if (function.equals("setseed") && routine.wasCalled) {
+            changes = true;
+            clues.noteSeed();
         } else if (function.equals("current_setting")) {
             seeMention(arguments(argumentsStart).getFirst());
         } else if (function.startsWith("pg_")
@@ -392,7 +395,7 @@ final class ClueScan {
         return sql.subSequence(start, end).toString();
     }
 
-    private static String content(String string) {
+    static String content(String string) {
         if (string.startsWith("$")) {
             int tag = string.indexOf('$', 1) + 1;
             return string.substring(tag, string.length() - tag);

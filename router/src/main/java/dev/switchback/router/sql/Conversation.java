@@ -10,6 +10,7 @@ import dev.switchback.pgwire.WireException;
 import dev.switchback.router.sql.Statement.Kind;
 import dev.switchback.router.sql.Transaction.Stage;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -213,7 +214,8 @@ final class Conversation implements Transactions.Host {
         char type = message.type();
         if (type == Frontend.TERMINATE) {
             close.accept(null);
-        } else if (waitsAtGate(message)) {
+        } else if (waitsAtGate(message)
+                || ((type == Frontend.SYNC || type == Frontend.FLUSH) && transactions.awaitsBegin())) {
             inbox.giveBack(message);
         } else if (type == Frontend.SYNC) {
             accept(message, false);
@@ -281,6 +283,13 @@ final class Conversation implements Transactions.Host {
         } else if (message.piece() != null && transactions.takesModes(statement)) {
             accept(message, false);
             prepared.note(message, statement, false);
+        } else if (runs
+                && statement.isAboutSavepoint()
+                && !transactions.block().isOpen()
+                && !(message.isOnlyPiece() && statement.kind() == Kind.SETUP)) {
+            // The server would take it, in the block that the port has begun.
+            accept(message, false);
+            transactions.refuse(PortErrors.onlyInBlocks(statement.tag()));
         } else if (isOurs) {
             accept(message, false);
             standIn.answer(message, statement);
@@ -297,9 +306,10 @@ final class Conversation implements Transactions.Host {
         } else if (transactions.awaitsDefaultModes(server, entry)) {
             inbox.giveBack(message);
         } else {
-            boolean isAlone = message.type() == Frontend.QUERY && !inbox.hasMorePieces();
-            Transaction transaction = transactions.openFor(statement, isAlone, server, entry);
-            if (waitsAtGate(message) || waitsForStatement(message, statement, transaction)) {
+            Transaction transaction = transactions.openFor(statement, message.isOnlyPiece(), server, entry);
+            if (waitsAtGate(message)
+                    || waitsForStatement(message, statement, transaction)
+                    || waitsToBePlaced(message, statement, transaction)) {
                 inbox.giveBack(message);
                 return;
             }
@@ -312,6 +322,19 @@ final class Conversation implements Transactions.Host {
                 sent(message, statement, transaction);
             }
         }
+    }
+
+    private boolean waitsToBePlaced(Message message, Statement statement, Transaction transaction) {
+        if (statement.kind() != Kind.OTHER
+                || !(message.isOnlyPiece() || message.type() == Frontend.BIND)
+                || !transactions.hasOnlyPrepared()) {
+            return false;
+        }
+        boolean standardStrings = !"off".equals(transaction.server.parameters().get("standard_conforming_strings"));
+        return Optional.ofNullable(prepared.textOf(message))
+                .flatMap(sql -> CommitSearch.of(sql, standardStrings))
+                .filter(search -> transactions.awaitsPlacing(search, transaction))
+                .isPresent();
     }
 
     /** One that an earlier server prepared is not used until this one has shown that it is the same. */

@@ -137,6 +137,9 @@ public interface Entry {
     /** In {@link Mode#NEW}: waits until no commit that has lost its holder is unfinished, or fails. It takes a snapshot. */
     String outwaitOrphansSql();
 
+    /** The same, but it fails where that would wait. */
+    String requireNoOrphansSql();
+
     /** In {@link Mode#NEW}: the store has deferred triggers, and no code that could tell if they ran under a savepoint. */
     boolean firesInTurns();
 

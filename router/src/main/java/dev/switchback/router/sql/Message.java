@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent") // They are compared by nobody, and a copy would cost each request.
 record Message(
-        char type, byte[] bytes, boolean isWhole, @Nullable Statement piece) {
+        char type, byte[] bytes, boolean isWhole, @Nullable Statement piece, boolean isOnlyPiece) {
     /** Follows the last piece of a simple query, and a function call. */
-    static final Message END_OF_QUERY = new Message(Frontend.SYNC, new byte[0], true, null);
+    static final Message END_OF_QUERY = new Message(Frontend.SYNC, new byte[0], true, null, false);
 
     boolean endsQuery() {
         return bytes.length == 0;

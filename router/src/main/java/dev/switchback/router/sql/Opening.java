@@ -25,7 +25,56 @@ final class Opening {
         server.run(TransactionEnd.COMMIT).onFailure(failed);
     }
 
-    static void send(Block block, Statement first, Transaction transaction, Consumer<Diagnostic> failed) {
+    /** Fails if the store has to be entered again, and holds nothing afterwards. */
+    static void tryGate(Upstream server, Entry entry, Consumer<Diagnostic> failed) {
+        server.run("BEGIN").onFailure(failed);
+        takeGate(server, entry, failed);
+        server.run(TransactionEnd.ROLLBACK).onFailure(failed);
+    }
+
+    /** Gives the last one's answer. */
+    static Answer begin(List<String> statements, Upstream server, Consumer<Diagnostic> failed) {
+        return statements.stream()
+                .map(sql -> server.run(sql).onFailure(failed))
+                .toList()
+                .getLast();
+    }
+
+    /** Says whether the request has waited for orphans. */
+    static boolean send(
+            Block block,
+            Statement first,
+            Transaction transaction,
+            Consumer<Diagnostic> failed,
+            Consumer<Diagnostic> failedAtOrphans) {
+        Upstream server = transaction.server;
+        Entry entry = transaction.entry;
+        Block begun = server.takeEmptyBlock();
+        if (begun == null) {
+            if (entry.mode() == Entry.Mode.NEW) {
+                outwaitOrphans(server, entry, failedAtOrphans);
+            }
+            begin(transaction.isWatched ? List.of(Alibi.BEGIN_WATCHED) : block.beginSql(), server, failed);
+        } else if (!begun.modes().equals(block.modes())) {
+            server.run(block.setModesSql()).onFailure(failed);
+        }
+        passGate(block, first, transaction, failed);
+        if (entry.mode() != Entry.Mode.NEW) {
+            return false;
+        }
+        // Its client may have heard of an unknown outcome since the BEGIN. A snapshot cannot wait, so it then starts
+        // over.
+        if (begun != null && first.kind().takesSnapshot() && !first.mustPrecedeSnapshot()) {
+            server.run("SELECT pg_catalog.set_config('switchback.at_gate', 'on', true) FROM ("
+                            + entry.requireNoOrphansSql() + ") checked")
+                    .onFailure(failedAtOrphans);
+            return true;
+        }
+        server.run("SET LOCAL switchback.at_gate = on").onFailure(failed);
+        return begun == null;
+    }
+
+    private static void passGate(Block block, Statement first, Transaction transaction, Consumer<Diagnostic> failed) {
         Upstream server = transaction.server;
         Entry entry = transaction.entry;
         // A dump would hold up a handoff for hours. The old store can go on serving its snapshot, as the new one
@@ -34,9 +83,6 @@ final class Opening {
         boolean mayTakeSnapshot = first.kind() != Kind.SETUP && !first.mustPrecedeSnapshot();
         boolean letsGo = block.readsOneSnapshot()
                 && (entry.mode() == Entry.Mode.OLD || (entry.mode() == Entry.Mode.ALONE && mayTakeSnapshot));
-        for (String begin : transaction.isWatched ? List.of(Alibi.BEGIN_WATCHED) : block.beginSql()) {
-            server.run(begin).onFailure(failed);
-        }
         if (transaction.isWatched) {
             Alibi.preferIndexes(server, failed);
         }
@@ -45,9 +91,6 @@ final class Opening {
         }
         takeGate(server, entry, failed);
         transaction.hasLetGo = letsGo;
-        if (entry.mode() == Entry.Mode.NEW) {
-            server.run("SET LOCAL switchback.at_gate = on").onFailure(failed);
-        }
         if (letsGo && entry.mode() == Entry.Mode.ALONE) {
             server.run("SELECT").onFailure(failed);
         }

@@ -53,9 +53,9 @@ final class PortErrors {
                 String.valueOf(cause.getMessage()).replaceFirst("^switchback: ", ""));
     }
 
-    static Diagnostic chainInNoBlock(String verb) {
+    static Diagnostic onlyInBlocks(String command) {
         return Diagnostic.error(
-                SqlState.NO_ACTIVE_SQL_TRANSACTION, verb + " AND CHAIN can only be used in transaction blocks");
+                SqlState.NO_ACTIVE_SQL_TRANSACTION, command + " can only be used in transaction blocks");
     }
 
     static final Diagnostic MISSED_NOTIFICATIONS = of(

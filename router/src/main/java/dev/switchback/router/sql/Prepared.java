@@ -97,12 +97,6 @@ final class Prepared {
         return kept == null ? Statement.READ : kept.statement;
     }
 
-    boolean isCall(String name) {
-        KeptStatement kept = statements.get(name);
-        SqlLexer first = new SqlLexer(kept == null ? "" : kept.text);
-        return first.next() && first.is("call");
-    }
-
     private Statement bound(String portal) {
         return portals.getOrDefault(portal, Statement.READ);
     }

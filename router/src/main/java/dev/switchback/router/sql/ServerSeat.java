@@ -52,6 +52,7 @@ final class ServerSeat implements Upstream.Listener, StoreSearch.Host {
     private boolean hasTakenCursors;
     private boolean isRestoring;
     private boolean doubted;
+    private boolean doubtsGate;
     private volatile @Nullable String backend;
 
     ServerSeat(Loop loop, Database database, StoreLogin login, Carried carried, TypeNumbers types, Host host) {
@@ -130,8 +131,26 @@ final class ServerSeat implements Upstream.Listener, StoreSearch.Host {
         takeNewAddress();
         waiter = new Waiter(then, otherwise);
         entry = null;
-        hasReadLast = hasTakenCursors = false;
+        hasReadLast = hasTakenCursors = doubtsGate = false;
+        if (present != null) {
+            present.server().endEmptyBlock();
+        }
         search(onlyLogsIn);
+    }
+
+    /** As {@link #find}, but it waits for no store that stays closed, and tells of no failure. */
+    void findIfOpen(Runnable then) {
+        find(false, then, _ -> then.run());
+        if (search != null) {
+            search.giveUpIfTurnedAway();
+        }
+    }
+
+    /** Whether the routes have changed since the store was entered, or since the last call. A step may then have turned its gate. */
+    boolean takeDoubtOfGate() {
+        boolean doubts = doubtsGate;
+        doubtsGate = false;
+        return doubts;
     }
 
     private void search(boolean onlyLogsIn) {
@@ -156,6 +175,7 @@ final class ServerSeat implements Upstream.Listener, StoreSearch.Host {
     }
 
     void routesChanged() {
+        doubtsGate = true;
         takeNewAddress();
         runCheck.routesChanged(present);
         Spare.Held held = spare.held();

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a session's SQL shows of its state that the server will not list: the names of custom settings, and the functions
@@ -17,6 +18,7 @@ final class SessionClues {
 
     private static final int BYTES_PER_NAME = 80;
     private static final int SET_CONFIG_OID = 2078;
+    private static final int SET_SEED_OID = 1599;
     private static final int FIRST_ADVISORY_OID = 2880;
     private static final int LAST_ADVISORY_OID = 2892;
     private static final Pattern NAME = Pattern.compile("[\\w$.\\P{ASCII}]+");
@@ -27,6 +29,7 @@ final class SessionClues {
     private final Set<String> calls = new HashSet<>();
     private int heldBytes;
     private boolean untraceable;
+    private boolean hasSeed;
     private boolean hasUnnamedCall;
     private boolean hasDynamicSql;
     private boolean fetchesByNumber;
@@ -68,11 +71,22 @@ final class SessionClues {
         return untraceable;
     }
 
+    /** What it may hold that cannot follow a handoff, and that no server shows. */
+    @Nullable
+    String hiddenAnchor() {
+        return untraceable ? "a setting whose name its SQL does not show" : hasSeed ? "a seed for random()" : null;
+    }
+
     int heldBytes() {
         return heldBytes;
     }
 
+    void noteSeed() {
+        hasSeed = true;
+    }
+
     void noteSetting(String name) {
+        hasSeed |= name.equalsIgnoreCase("seed");
         untraceable |= !NAME.matcher(name).matches() || (name.contains(".") && !keep(settings, SqlLexer.folded(name)));
     }
 
@@ -90,7 +104,8 @@ final class SessionClues {
     boolean noteCall(int oid) {
         untraceable |= oid == SET_CONFIG_OID;
         hasUnnamedCall |= TypeNumbers.isUsers(oid);
-        return oid == SET_CONFIG_OID || (oid >= FIRST_ADVISORY_OID && oid <= LAST_ADVISORY_OID);
+        hasSeed |= oid == SET_SEED_OID;
+        return oid == SET_CONFIG_OID || oid == SET_SEED_OID || (oid >= FIRST_ADVISORY_OID && oid <= LAST_ADVISORY_OID);
     }
 
     /** Says whether a handoff may leave out the rows that a cursor has passed, and takes it that it does. */
@@ -120,7 +135,7 @@ final class SessionClues {
     }
 
     void noteAllDiscarded() {
-        untraceable = false;
+        untraceable = hasSeed = false;
     }
 
     private boolean keep(Set<String> names, String name) {

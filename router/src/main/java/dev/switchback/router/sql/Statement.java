@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The little that the port knows of a stretch of SQL: one statement that begins or ends a transaction, or all between two.
  *
- * @param tag of a BEGIN, as the server would answer it
+ * @param tag of a BEGIN, or of the savepoint's statement with which it begins, as the server would name that
  * @param modes of a BEGIN or a SET TRANSACTION, such as {@code isolation level serializable}
  * @param mustPrecedeSnapshot it takes a lock, or sets how its transaction reads
  * @param changesSession running it may change what the session takes to its next server
@@ -80,6 +80,10 @@ record Statement(
         boolean takesSnapshot() {
             return this == READ || this == WRITE;
         }
+    }
+
+    boolean isAboutSavepoint() {
+        return kind != Kind.BEGIN && !tag.isEmpty();
     }
 
     static Statement of(Kind kind) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Cuts SQL at the statements that begin or end a transaction. If it misses a commit, a move's new store refuses that. It also
- * cuts around a PREPARE, so that the server can be asked what it made of that.
+ * cuts around a PREPARE, so that the server can be asked what it made of that, and ahead of the first statement about a savepoint.
  */
 final class StatementCutter {
     /** The longest BEGIN that repeats no mode has twelve. */
@@ -49,6 +49,7 @@ final class StatementCutter {
 
     // Of the piece so far.
     private @Nullable Kind kind;
+    private String savepointTag = "";
     private List<String> modes = List.of();
     private boolean mustPrecedeSnapshot;
     private List<String> deallocates = List.of();
@@ -88,7 +89,9 @@ final class StatementCutter {
         while (!words.isEmpty() || readStatement()) {
             Statement control = control();
             boolean prepares = words.getFirst().equals("prepare");
-            if (kind != null && (control != null || prepares)) {
+            boolean isFirstAboutSavepoint =
+                    savepointTag.isEmpty() && !ownSavepointTag().isEmpty();
+            if (kind != null && (control != null || prepares || isFirstAboutSavepoint)) {
                 return finishRun(statementStart, null);
             }
             if (control != null) {
@@ -212,6 +215,7 @@ final class StatementCutter {
                 && words.stream().anyMatch(word -> word.equals("lock") || word.startsWith("transaction"));
         if (kind == null) {
             kind = own;
+            savepointTag = ownSavepointTag();
             boolean setsModes = own == Kind.SETUP
                     && SET_TRANSACTION.matcher(String.join(" ", words)).matches();
             modes = setsModes ? modes() : List.of();
@@ -225,6 +229,15 @@ final class StatementCutter {
         } else if (executed != null) {
             executes = with(executes, executed);
         }
+    }
+
+    private String ownSavepointTag() {
+        return switch (words.getFirst()) {
+            case "savepoint" -> "SAVEPOINT";
+            case "release" -> "RELEASE SAVEPOINT";
+            case "rollback" -> words.contains("to") ? "ROLLBACK TO SAVEPOINT" : "";
+            default -> "";
+        };
     }
 
     private Kind kindOfStatement() {
@@ -259,7 +272,7 @@ final class StatementCutter {
     private Piece finishRun(int end, @Nullable SqlPrepare prepares) {
         Statement run = new Statement(
                 kind == null ? Kind.OTHER : kind,
-                "",
+                savepointTag,
                 kind == Kind.SETUP ? modes : List.of(),
                 mustPrecedeSnapshot,
                 clues.takeChanges() || prepares != null,
@@ -269,6 +282,7 @@ final class StatementCutter {
                 executes,
                 prepares);
         kind = null;
+        savepointTag = "";
         mustPrecedeSnapshot = false;
         deallocates = List.of();
         executes = List.of();

@@ -65,6 +65,8 @@ final class StoreSearch {
     private String obstacle = "it is closed for a handoff or a readmit";
     private int looks;
     private boolean retrying;
+    private boolean isImpatient;
+    private boolean wasTurnedAway;
     private boolean over;
 
     StoreSearch(
@@ -96,11 +98,16 @@ final class StoreSearch {
         }
     }
 
+    /** A handoff is still waited for, since that is over before the first look. */
+    void giveUpIfTurnedAway() {
+        isImpatient = true;
+    }
+
     private void watch() {
         if (over) {
             return;
         }
-        if (System.nanoTime() - deadline > 0) {
+        if (System.nanoTime() - deadline > 0 || (isImpatient && wasTurnedAway)) {
             fail(PortErrors.of(
                     SqlState.CANNOT_CONNECT_NOW,
                     "no store has opened within " + PATIENCE.toSeconds() + " s: " + obstacle));
@@ -205,6 +212,7 @@ final class StoreSearch {
 
     private void closed(Destination store, @Nullable Diagnostic why) {
         awaited.remove(store.server());
+        wasTurnedAway = true;
         obstacle = why == null ? obstacle : why.message().replaceFirst("^switchback: ", "");
         retryAfter(store);
     }

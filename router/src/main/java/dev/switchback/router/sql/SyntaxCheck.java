@@ -29,7 +29,7 @@ final class SyntaxCheck {
                 () -> server.parseOnly(script),
                 prepared -> then.accept(Optional.ofNullable(prepared.failure())
                         .filter(error -> !error.routine().equals(FOUND_SEVERAL))));
-        if (open != null && !open.hasSnapshot) {
+        if (open == null ? server.hasEmptyBlock() : !open.hasSnapshot) {
             prepare.run();
             return;
         }

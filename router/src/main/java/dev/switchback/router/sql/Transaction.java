@@ -53,8 +53,12 @@ final class Transaction {
 
     boolean hasRun;
 
-    /** It has done more than prepare and describe statements, which outlast it. */
+    /** It has done more than prepare and describe statements, which outlast it, or is about to. */
     boolean hasBound;
+
+    /** Why its procedure has been put in a block, though it may try to commit. */
+    @Nullable
+    Diagnostic refusalToCommit;
 
     /** It is a report, which has given the gate up. */
     boolean hasLetGo;
@@ -134,7 +138,7 @@ final class Transaction {
     /** Says whether the notice is the port's, and not for the client. */
     boolean take(Diagnostic notice) {
         standbysMayLackIt |= notice.routine().equals("SyncRepWaitForLSN");
-        if (notice.is(WROTE)
+        if (isNote(notice)
                 && notes.stream().map(Transaction::subjectOf).noneMatch(subjectOf(notice.message())::equals)) {
             if (notes.size() == MOST_NOTES || notice.message().length() > MOST_NOTES) {
                 throw PortErrors.ending(
@@ -145,8 +149,14 @@ final class Transaction {
         return isOurs(notice);
     }
 
+    /** An application may use the same class. */
     static boolean isOurs(Diagnostic notice) {
-        return notice.code().startsWith(OWN_CLASS);
+        return isNote(notice)
+                || (notice.code().startsWith(OWN_CLASS) && notice.message().startsWith("switchback: "));
+    }
+
+    private static boolean isNote(Diagnostic notice) {
+        return notice.is(WROTE) && notice.message().startsWith("{\"dataset\"");
     }
 
     private static String subjectOf(String note) {

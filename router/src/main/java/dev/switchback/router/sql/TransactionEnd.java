@@ -318,17 +318,22 @@ final class TransactionEnd {
         host.close(PortErrors.unknownOutcome(why));
     }
 
-    /** Whatever its error, a procedure may have committed part of its work. The server is quiet. */
-    void followProcedure(String before) {
-        Entry.AroundProcedure around = transaction.entry.aroundProcedure();
-        if (around == null) {
-            ended(COMMIT);
-            return;
+    /**
+     * Whatever its error, a statement that ran in no block may have committed part of its work, and its session may not have heard that the
+     * wait for a standby was cancelled. So one more commit follows, whose wait covers those. The server is quiet.
+     */
+    void followBlockless(@Nullable Answer before) {
+        List<Answer> steps = new ArrayList<>(4);
+        steps.add(server.run("BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE"));
+        String confirms = transaction.standbysMayLackIt ? null : transaction.entry.beforeCommitSql(true);
+        if (confirms != null) {
+            steps.add(server.run(confirms));
         }
-        List<Answer> steps = List.of(
-                server.run("BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE"),
-                server.run(around.after(), before).onNotice(transaction::take),
-                server.run(COMMIT).onNotice(transaction::take));
+        Entry.AroundProcedure around = transaction.entry.aroundProcedure();
+        if (around != null && before != null) {
+            steps.add(server.run(around.after(), before.text()).onNotice(transaction::take));
+        }
+        steps.add(server.run(COMMIT).onNotice(transaction::take));
         server.whenQuiet(() -> {
             steps.stream()
                     .map(Answer::failure)

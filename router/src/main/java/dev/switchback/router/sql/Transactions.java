@@ -6,6 +6,7 @@ import dev.switchback.pgwire.SqlState;
 import dev.switchback.router.sql.Statement.Kind;
 import dev.switchback.router.sql.Transaction.Stage;
 import java.util.ArrayList;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -40,14 +41,12 @@ final class Transactions {
     private final Carried carried;
     private final SqlMetrics metrics;
     private final Host host;
+    private final EmptyBlock emptyBlock;
 
     private Block block = Block.NONE;
     private Block blockAtStart = Block.NONE;
     private @Nullable Transaction open;
-    private boolean nextIsBare;
-    private boolean bareMayChangeTheStore;
-    private boolean bareIsAProcedure;
-    private @Nullable Answer beforeProcedure;
+    private @Nullable Blockless blockless;
     private boolean nextIsWatched;
     private boolean runsAgain;
 
@@ -67,6 +66,7 @@ final class Transactions {
         this.carried = parts.carried();
         this.metrics = parts.metrics();
         this.host = host;
+        this.emptyBlock = new EmptyBlock(seat, carried, host);
     }
 
     @Nullable
@@ -87,7 +87,8 @@ final class Transactions {
 
     void noteRequestOver() {
         tries = 0;
-        hasLostServer = hasAskedModes = hasOutwaitedOrphans = nextIsBare = nextIsWatched = runsAgain = false;
+        hasLostServer = hasAskedModes = hasOutwaitedOrphans = nextIsWatched = runsAgain = false;
+        blockless = null;
         endReplay();
     }
 
@@ -100,9 +101,9 @@ final class Transactions {
     Transaction openFor(Statement next, boolean isWholeRequest, Upstream server, Entry entry) {
         Kind kind = next.kind();
         boolean takesNoBlock = kind == Kind.BARE || (kind == Kind.SETUP && isWholeRequest);
-        // A cutover may have come since its first try.
-        nextIsBare &= !(bareMayChangeTheStore && entry.mode() == Entry.Mode.NEW);
-        boolean bare = !block.isOpen() && (nextIsBare || takesNoBlock);
+        // A cutover may have come since it was given leave.
+        blockless = blockless != null && blockless.entry().equals(entry) ? blockless : null;
+        boolean bare = !block.isOpen() && (blockless != null || takesNoBlock);
         if (open == null) {
             open = new Transaction(loop, server, entry, Stage.BARE);
             open.isWatched = nextIsWatched;
@@ -117,11 +118,7 @@ final class Transactions {
         Transaction transaction = open;
         if (!bare && transaction.stage == Stage.BARE) {
             transaction.stage = Stage.OPEN;
-            if (entry.mode() == Entry.Mode.NEW) {
-                hasOutwaitedOrphans = true;
-                Opening.outwaitOrphans(server, entry, this::failedAtOrphans);
-            }
-            Opening.send(block, next, transaction, this::failedAtGate);
+            hasOutwaitedOrphans = Opening.send(block, next, transaction, this::failedAtGate, this::failedAtOrphans);
         } else if (entry.mode() == Entry.Mode.NEW && transaction.stage == Stage.OPEN) {
             outwaitOrphansAgain(transaction, kind);
         }
@@ -193,21 +190,56 @@ final class Transactions {
         }
     }
 
-    /** Says whether the error has been dealt with, since it only means that the statement must run in no block. */
-    boolean takes(Diagnostic error) {
-        boolean needsNoBlock =
-                error.is(SqlState.ACTIVE_SQL_TRANSACTION) || error.is(SqlState.INVALID_TRANSACTION_TERMINATION);
-        if (!needsNoBlock || block.isOpen() || nextIsBare || replies.holdsResult() || !canStartOver()) {
+    /**
+     * Puts a procedure that can commit outside any block, before it runs, and any other in one. Says whether the message that binds
+     * it must come again.
+     */
+    boolean awaitsPlacing(CommitSearch search, Transaction transaction) {
+        if (search.isRuledOut()) {
             return false;
         }
-        bareMayChangeTheStore = Blockless.mayChangeTheStore(error);
-        if (bareMayChangeTheStore && open != null && open.mode() == Entry.Mode.NEW) {
-            host.report(Blockless.REFUSAL);
+        if (transaction.mode() == Entry.Mode.NEW) {
+            // It may never come to its commit.
+            transaction.refusalToCommit = Blockless.REFUSAL;
+            return false;
+        }
+        Upstream server = transaction.server;
+        host.pause();
+        search.ask(server, mayCommit -> {
+            if (!mayCommit || replies.hasFailed()) {
+                transaction.hasBound = true;
+                host.resume();
+                return;
+            }
+            rollBack(transaction, () -> {
+                Entry.AroundProcedure around = transaction.entry.aroundProcedure();
+                blockless = new Blockless(transaction.entry, around == null ? null : server.run(around.before()));
+                server.whenQuiet(host::resume);
+            });
+        });
+        return true;
+    }
+
+    /** Says whether the error has been dealt with, since it only means that the statement cannot run in a block. */
+    boolean takes(Diagnostic error) {
+        Transaction transaction = open;
+        if (transaction == null || transaction.stage == Stage.BARE || block.isOpen()) {
+            return false;
+        }
+        if (error.is(SqlState.INVALID_TRANSACTION_TERMINATION) && transaction.refusalToCommit != null) {
+            transaction.clearance.noteResult();
+            host.report(transaction.refusalToCommit);
             return true;
         }
-        nextIsBare = true;
-        bareIsAProcedure = error.is(SqlState.INVALID_TRANSACTION_TERMINATION);
-        startOver();
+        if (!Blockless.isAskedFor(error) || replies.holdsResult() || !canStartOver()) {
+            return false;
+        }
+        if (transaction.mode() == Entry.Mode.NEW && !Blockless.isUpkeep(error)) {
+            host.report(Blockless.REFUSAL);
+        } else {
+            blockless = new Blockless(transaction.entry, null);
+            startOver();
+        }
         return true;
     }
 
@@ -229,8 +261,6 @@ final class Transactions {
 
     private void startOver() {
         Upstream server = seat.server();
-        Entry.AroundProcedure around =
-                open != null && nextIsBare && bareIsAProcedure ? open.entry.aroundProcedure() : null;
         if (open != null) {
             open.giveUp();
         }
@@ -252,9 +282,13 @@ final class Transactions {
             if (server.status() != Backend.IDLE) {
                 server.run(TransactionEnd.ROLLBACK);
             }
-            beforeProcedure = around == null ? null : server.run(around.before());
             server.whenQuiet(host::resume);
         });
+    }
+
+    /** Before a request's replies are sent. Says whether its last message must come again, once a server has begun its block. */
+    boolean awaitsBegin() {
+        return open == null && block.isOpen() && !block.hasFailed() && emptyBlock.holdsUp(block);
     }
 
     /** The client's BEGIN. */
@@ -263,6 +297,8 @@ final class Transactions {
         if (transaction == null) {
             if (block.isOpen()) {
                 replies.notice(PortErrors.ALREADY_IN_BLOCK);
+            } else {
+                emptyBlock.noteOpened();
             }
             block = block.begun(begin.modes());
             replies.complete(begin.tag());
@@ -285,10 +321,10 @@ final class Transactions {
         });
     }
 
-    /** The client's COMMIT or ROLLBACK AND CHAIN. The next block reaches a server with its first statement, as any does. */
+    /** The client's COMMIT or ROLLBACK AND CHAIN. */
     void chain(boolean commits) {
         if (!block.isOpen()) {
-            refuse(PortErrors.chainInNoBlock(commits ? TransactionEnd.COMMIT : TransactionEnd.ROLLBACK));
+            refuse(PortErrors.onlyInBlocks((commits ? TransactionEnd.COMMIT : TransactionEnd.ROLLBACK) + " AND CHAIN"));
         } else if (open == null) {
             end(commits, Block.chainedWith(block.modes()));
         } else {
@@ -307,7 +343,8 @@ final class Transactions {
         if (open == null) {
             warn.run();
             replies.complete(commits && !block.hasFailed() ? TransactionEnd.COMMIT : TransactionEnd.ROLLBACK);
-            block = next;
+            Optional.ofNullable(seat.server()).ifPresent(Upstream::endEmptyBlock);
+            goOnIn(next);
             return;
         }
         host.pause();
@@ -315,7 +352,7 @@ final class Transactions {
         transaction.server.inTurn(warn, null);
         TransactionEnd ending = ending(transaction, false, host::resume, tag -> {
             if (tag != null) {
-                block = next;
+                goOnIn(next);
                 replies.complete(tag);
             }
             host.resume();
@@ -325,6 +362,11 @@ final class Transactions {
         } else {
             ending.rollBackAsAsked();
         }
+    }
+
+    private void goOnIn(Block next) {
+        block = next;
+        emptyBlock.noteOpened();
     }
 
     /** An error of the port's own, which fails the transaction as a server's would. */
@@ -343,11 +385,11 @@ final class Transactions {
     void endBare(Transaction transaction, Runnable then) {
         host.pause();
         transaction.server.whenQuiet(() -> {
-            boolean wasAProcedure = nextIsBare && bareIsAProcedure;
-            nextIsBare = false;
+            Blockless leave = blockless;
+            blockless = null;
             TransactionEnd ending = ending(transaction, false, then, _ -> then.run());
-            if (wasAProcedure) {
-                ending.followProcedure(beforeProcedure == null ? "" : beforeProcedure.text());
+            if (leave != null && transaction.hasRun) {
+                ending.followBlockless(leave.before());
             } else {
                 ending.ended(TransactionEnd.COMMIT);
             }
@@ -398,7 +440,10 @@ final class Transactions {
     private void awaitClearance(Transaction transaction, Runnable then) {
         Upstream server = transaction.server;
         // It takes a snapshot, which would come too early for a SET TRANSACTION.
-        boolean mayAsk = transaction.mode() == Entry.Mode.OLD && transaction.showsRows && !replies.hasFailed();
+        boolean mayAsk = transaction.mode() == Entry.Mode.OLD
+                && transaction.showsRows
+                && !replies.hasFailed()
+                && !server.hasFailed();
         Answer unsettled = mayAsk ? server.run(transaction.entry.unsettledSql()) : null;
         transaction.showsRows = false;
         server.whenQuiet(() -> {

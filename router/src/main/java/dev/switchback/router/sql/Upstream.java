@@ -74,6 +74,7 @@ final class Upstream extends ChannelInboundHandlerAdapter implements MessageRead
     private boolean dropped;
     private boolean isReleased;
     private Loss ifClosed = Loss.SILENT;
+    private @Nullable Block emptyBlock;
 
     /** A read of this session's has reached a volatile function that its text did not show. */
     boolean hidesCalls;
@@ -113,6 +114,30 @@ final class Upstream extends ChannelInboundHandlerAdapter implements MessageRead
     /** Whether the transaction has failed, and nothing that was sent since may have mended that. */
     boolean hasFailed() {
         return status == Backend.FAILED && !hasRunSinceReady;
+    }
+
+    /** See {@link EmptyBlock}. None of the port's statements for between transactions can be sent while it has one. */
+    boolean hasEmptyBlock() {
+        return emptyBlock != null;
+    }
+
+    void noteEmptyBlock(Block begun) {
+        emptyBlock = begun;
+    }
+
+    /** For its first statement. */
+    @Nullable
+    Block takeEmptyBlock() {
+        Block begun = emptyBlock;
+        emptyBlock = null;
+        return begun;
+    }
+
+    void endEmptyBlock() {
+        if (takeEmptyBlock() != null) {
+            run(TransactionEnd.ROLLBACK).onFailure(_ -> cut(Loss.SILENT));
+            whenQuiet(() -> {});
+        }
     }
 
     boolean isConnected() {

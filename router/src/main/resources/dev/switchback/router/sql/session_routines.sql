@@ -52,7 +52,7 @@ WITH RECURSIVE own AS MATERIALIZED (
 )
 SELECT how, body FROM bodies
 WHERE how = 'foreign'
-   OR body ~ ('set_config|advisory_lock|pg_settings|pg_temp|[[:<:]](listen|execute|prepare|deallocate|discard|temp|temporary)[[:>:]]'
+   OR body ~ ('set_config|setseed|advisory_lock|pg_settings|pg_temp|[[:<:]](listen|execute|prepare|deallocate|discard|temp|temporary)[[:>:]]'
     || '|(^|[;''$]|--[^[:cntrl:]]*|[*]/|[[:<:]](begin|atomic|then|else|loop))[[:space:]]*(re)?set[[:>:]]')
 UNION ALL
 SELECT 'builds ' || name, body FROM own JOIN sources USING (oid)

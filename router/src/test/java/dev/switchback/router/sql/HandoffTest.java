@@ -24,6 +24,7 @@ class HandoffTest extends PortFixture {
             CREATE FUNCTION go_east() RETURNS void LANGUAGE plpgsql AS $$ BEGIN SET TIME ZONE 'Asia/Tokyo'; END $$;
             CREATE FUNCTION choose(who text) RETURNS text LANGUAGE sql AS $$ SELECT set_config('app.who', who, false) $$;
             CREATE FUNCTION log_in(who text) RETURNS text LANGUAGE sql AS $$ SELECT choose(who) $$;
+            CREATE FUNCTION shuffle() RETURNS void LANGUAGE sql AS $$ SELECT setseed(0.5) $$;
             CREATE FUNCTION claim(job int) RETURNS boolean LANGUAGE sql AS $$ SELECT pg_try_advisory_lock(job) $$""";
 
     @ParameterizedTest
@@ -88,6 +89,8 @@ class HandoffTest extends PortFixture {
     @CsvSource(delimiterString = " | ", quoteCharacter = '"', textBlock = """
             LISTEN news                                        | a LISTEN
             SELECT pg_advisory_lock(1)                         | an advisory lock
+            SELECT setseed(0.5)                                | a seed for random()
+            SET seed = 0.5                                     | a seed for random()
             CREATE TEMP TABLE notes (id int)                   | a temporary table
             DO $$ BEGIN EXECUTE format('SET app.%I = 1', 'x'); END $$ | a setting whose name its SQL does not show
             DO $$ BEGIN EXECUTE 'SET ' || 'app.x = 1'; END $$  | a setting whose name its SQL does not show
@@ -103,11 +106,12 @@ class HandoffTest extends PortFixture {
         }
     }
 
-    @Test
-    void aLockThatAFunctionTookEndsItsSession() {
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT claim(7)", "SELECT shuffle()"})
+    void aLockThatAFunctionTookEndsItsSessionAndSoDoesItsSeed(String call) {
         store.execute(FUNCTIONS);
         try (RawClient client = client()) {
-            client.ask("SELECT claim(7)");
+            client.ask(call);
             handOff("NEW");
 
             assertThat(client.ask("SELECT 1")).isEqualTo("E:57P01 closed");

@@ -214,16 +214,6 @@ class LikeAServerTest extends PortFixture {
 
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
-    void aProcedureThatCommitsDrawsOnce() {
-        store.execute("CREATE SEQUENCE tickets");
-        try (RawClient client = client()) {
-            client.ask("DO $$ BEGIN INSERT INTO notes VALUES (nextval('tickets')); COMMIT; END $$");
-        }
-        assertThat(store.ids()).containsExactly("1");
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void aProcedureMayCommitBehindAnotherStatement() {
         try (RawClient client = client()) {
             assertThat(client.send(run("SELECT 1")
@@ -234,16 +224,37 @@ class LikeAServerTest extends PortFixture {
         }
     }
 
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void nowIsTheTimeOfTheBegin() {
-        try (RawClient client = client()) {
-            client.ask("BEGIN");
-            String afterBegin = store.texts("SELECT extract(epoch FROM now())").getFirst();
-
-            assertThat(client.ask("SELECT extract(epoch FROM now()) <= " + afterBegin))
-                    .doesNotContain("D:f");
+    @ParameterizedTest
+    @ValueSource(strings = {"ALONE", "OLD", "NEW"})
+    void whatNeedsABlockFindsOneOnlyWhereAServerHasOne(String mode) {
+        store.turn(mode);
+        StandInStore plainStore = new StandInStore();
+        try (RawClient through = client();
+                RawClient plain = new RawClient(StandInStore.PORT, plainStore.name)) {
+            for (String sql : List.of(
+                    "BEGIN; COMMIT; LOCK notes",
+                    "INSERT INTO notes VALUES (1); SAVEPOINT a; SELECT 2",
+                    "SAVEPOINT a; SELECT 2",
+                    "SELECT 1; RELEASE a",
+                    "BEGIN; SELECT 1; COMMIT; ROLLBACK TO a",
+                    "BEGIN; INSERT INTO notes VALUES (2); SAVEPOINT a; DELETE FROM notes; ROLLBACK TO a; COMMIT")) {
+                assertThat(through.ask(sql)).as(sql).isEqualTo(plain.ask(sql));
+            }
+            Consumer<ByteBuf> extended = run("SAVEPOINT a").andThen(SYNC);
+            assertThat(through.send(extended).read())
+                    .isEqualTo(plain.send(extended).read());
         }
+        assertThat(store.ids()).containsExactly("2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SB001", "SB777"})
+    void anApplicationsNoticeMayHaveACodeOfOurClass(String code) {
+        try (RawClient client = client()) {
+            assertThat(client.ask("DO $$ BEGIN RAISE INFO SQLSTATE '" + code + "' USING MESSAGE = 'mine'; END $$"))
+                    .isEqualTo("N:" + code + " C:DO Z:I");
+        }
+        assertThat(router.calls).doesNotContain("settle");
     }
 
     @Test

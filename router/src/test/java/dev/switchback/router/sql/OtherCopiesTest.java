@@ -43,6 +43,18 @@ class OtherCopiesTest extends PortFixture {
     }
 
     @Test
+    void aRollbackCanBePreparedAfterThat() {
+        store.turn("OLD");
+        try (RawClient client = client()) {
+            client.ask("BEGIN; TABLE copied");
+
+            assertThat(client.send(RawClient.parse("undo", "ROLLBACK").andThen(RawClient.SYNC))
+                            .read())
+                    .isEqualTo("1 Z:E");
+        }
+    }
+
+    @Test
     void norAreThoseOfAStoreThatHasNotHeardOfItsDetach() throws InterruptedException {
         try (RawClient client = client()) {
             router.hold("vouchForCopies");

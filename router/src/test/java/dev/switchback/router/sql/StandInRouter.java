@@ -257,6 +257,11 @@ final class StandInRouter implements Databases, Database, Room, Roster {
         }
 
         @Override
+        public String requireNoOrphansSql() {
+            return "SELECT FROM pg_prepared_xacts WHERE gid = current_database() HAVING 1 / (count(*) = 0)::int = 1";
+        }
+
+        @Override
         public boolean firesInTurns() {
             return firesInTurns;
         }

@@ -34,7 +34,7 @@ final class StandInStore {
                 GRANT USAGE ON SCHEMA gate_0 TO PUBLIC;
                 GRANT ALL ON gate_0.gate, fence, notes TO PUBLIC;
                 CREATE FUNCTION tell() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
-                  IF (SELECT mode FROM public.fence) = 'OLD' THEN RAISE INFO SQLSTATE 'SB001' USING MESSAGE = 'wrote'; END IF;
+                  IF (SELECT mode FROM public.fence) = 'OLD' THEN RAISE INFO SQLSTATE 'SB001' USING MESSAGE = '{"dataset": "notes"}'; END IF;
                   RETURN NULL;
                 END $$;
                 CREATE TRIGGER tell AFTER INSERT OR UPDATE OR DELETE ON notes EXECUTE FUNCTION tell();

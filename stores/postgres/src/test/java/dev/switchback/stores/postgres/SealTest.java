@@ -36,6 +36,7 @@ class SealTest {
     private static final String BALANCES = "SELECT balance FROM accounts ORDER BY id";
 
     private static final String OUTWAIT_ORPHANS = NAMES.fill("SELECT ${sql}.outwait_orphans('{0}')");
+    private static final String REQUIRE_NO_ORPHANS = NAMES.fill("SELECT ${sql}.require_no_orphans('{0}')");
 
     private MoveRig rig;
     private Database next;
@@ -557,6 +558,7 @@ class SealTest {
                 () -> authority().write(onAccount(Operation.Kind.DELETE, "99"), Duration.ofSeconds(1)))) {
             assertThatThrownBy(routed).hasMessageContaining("an earlier commit is in doubt");
         }
+        assertFails("40001", () -> begin(REQUIRE_NO_ORPHANS));
         assertFails("40001", () -> begin(OUTWAIT_ORPHANS));
     }
 
@@ -570,6 +572,7 @@ class SealTest {
                         served ->
                                 assertThat(served.results().getFirst().record()).contains("\"balance\":" + balance));
         begin(OUTWAIT_ORPHANS).close();
+        begin(REQUIRE_NO_ORPHANS).close();
     }
 
     private Authority authority() {

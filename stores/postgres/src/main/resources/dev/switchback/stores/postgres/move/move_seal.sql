@@ -307,7 +307,14 @@ BEGIN
     END LOOP;
   END LOOP;
 END $switchback$;
-GRANT EXECUTE ON FUNCTION ${sql}.seal, ${sql}.unseal, ${sql}.may_commit, ${sql}.outwait_orphans TO PUBLIC;
+
+-- For the first statement of a block that has begun earlier. If it fails, the port waits in a transaction of its own and begins again.
+CREATE OR REPLACE FUNCTION ${sql}.require_no_orphans(_links integer[]) RETURNS void LANGUAGE plpgsql SECURITY DEFINER
+SET search_path = pg_catalog, pg_temp SET jit = off AS $switchback$
+BEGIN
+  PERFORM pg_stat_force_next_flush(), ${code}.require_no_orphan(link) FROM unnest(_links) link;
+END $switchback$;
+GRANT EXECUTE ON FUNCTION ${sql}.seal, ${sql}.unseal, ${sql}.may_commit, ${sql}.outwait_orphans, ${sql}.require_no_orphans TO PUBLIC;
 
 -- name: begin_held
 SELECT ${code}.begin_held(${link})
