@@ -2,6 +2,7 @@ package dev.switchback.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Json;
@@ -77,6 +78,19 @@ class NameSwapTest {
             }
         }
         assertThat(rig.database.texts("TABLE quotes")).containsExactly("4", "6", "8", "10");
+    }
+
+    @Test
+    void aVirtualColumnGoesWithTheName() throws SQLException {
+        assumeTrue(rig.database.hasRelease(18));
+        rig.database.alter("ALTER TABLE orders ADD twice integer GENERATED ALWAYS AS (edits * 2) VIRTUAL");
+        rig.look();
+        String row = "SELECT concat(pg_typeof(id), ' ', twice) FROM orders WHERE id = 1";
+
+        rig.migrate(rig.draft(WIDEN)).database.write("UPDATE orders SET total = 11 WHERE id = 1");
+
+        assertThat(rig.database.texts(row)).containsExactly("bigint 2");
+        assertThat(rig.rollBack().database.texts(row)).containsExactly("integer 2");
     }
 
     @Test

@@ -150,6 +150,10 @@ final class RedefinitionSurvey {
 
     /** {@code opposite} is the other store's change of the same definition. */
     private void take(Redefined change, boolean inOldStore, @Nullable Redefined opposite) {
+        if (request.move() == null && !change.unsettled() && change.root() != null) {
+            // It came with a new partition, and the layouts of one store need not be partitioned alike.
+            return;
+        }
         if (inOldStore || hasPlaceIn(true, change)) {
             requireABlock(change);
         }

@@ -54,7 +54,9 @@ DECLARE
 BEGIN
   FOR _statement IN
     SELECT format('ALTER TABLE ONLY %s %s ROW LEVEL SECURITY, %s', c.oid::regclass, CASE WHEN relrowsecurity THEN 'ENABLE' ELSE 'DISABLE' END,
-                  (SELECT string_agg(format('ALTER %I SET STATISTICS %s', attname, coalesce(attstattarget, -1)), ', ')
+                  -- A virtual column has no statistics, so it refuses a target and loses nothing by the reset.
+                  (SELECT string_agg(format('ALTER %I ', attname) || CASE attgenerated WHEN 'v' THEN 'RESET (n_distinct)'
+                                                                      ELSE 'SET STATISTICS ' || coalesce(attstattarget, -1) END, ', ')
                    FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped))
     FROM pg_class c WHERE c.oid = ANY (${relations}::regclass[]) AND relkind IN ('r', 'p')
   LOOP
