@@ -53,7 +53,7 @@ class ReleasedFleetIT {
     private static final int GUARD_PORT = 9300;
 
     @ParameterizedTest
-    @CsvSource({"bf7bdb2, 2", "06b7e546, 3", "5869502b, 4", "6dc507c2, 5"})
+    @CsvSource({"bf7bdb2, 2", "06b7e546, 3", "5869502b, 4", "6dc507c2, 5", "b1912c30, 6"})
     void aSplitAMoveAndARebuildGoOnFromTheirWindows(String release, int functions) throws Exception {
         try (FileSystem stored = FileSystems.newFileSystem(STORED.resolve(release + "-quillmark.zip"));
                 var _ = awaitThePorts();
@@ -109,14 +109,15 @@ class ReleasedFleetIT {
         }
     }
 
-    @Test
-    void aGroupASwappedNameAndADetachedMoveGoOn() throws Exception {
-        try (FileSystem stored = FileSystems.newFileSystem(STORED.resolve("6dc507c2-port.zip"));
+    @ParameterizedTest
+    @CsvSource({"6dc507c2, 5", "b1912c30, 6"})
+    void aGroupASwappedNameAndADetachedMoveGoOn(String release, int functions) throws Exception {
+        try (FileSystem stored = FileSystems.newFileSystem(STORED.resolve(release + "-port.zip"));
                 var _ = awaitThePorts();
                 Rig rig = Rig.withoutFleet(new Employees(1, 0), false)) {
             open(stored, rig, new FleetSpec(1, 1, 2, Map.of("other", 1)));
             Operator operator = new Operator(rig.fleetFolder());
-            Scenario.await("the group's and the swapped table's functions are upgraded", () -> upgraded(rig, 5) >= 3);
+            Scenario.await("the group's and the swapped table's functions are upgraded", () -> upgraded(rig, functions) >= 3);
             List<String> migrations = List.of("move-shop", "widen-events", "move-notes");
             migrations.forEach(each -> Scenario.await(
                     each + " is at rest", () -> !operator.status(each).busy()));
@@ -146,6 +147,37 @@ class ReleasedFleetIT {
                 assertThat(rig.shards().sum("SELECT count(*) FROM events")).isEqualTo(21 + round);
                 assertThat(notes.sum("SELECT count(*) FROM notes")).isEqualTo(21 + round);
             }
+        }
+    }
+
+    @Test
+    void aCutOverMoveOfSeveralLinksGoesOn() throws Exception {
+        try (FileSystem stored = FileSystems.newFileSystem(STORED.resolve("b1912c30-links.zip"));
+                var _ = awaitThePorts();
+                Rig rig = Rig.withoutFleet(new Employees(1, 0), false)) {
+            open(stored, rig, new FleetSpec(3, 1, 2, Map.of("other", 1)));
+            Operator operator = new Operator(rig.fleetFolder());
+            Records tickets = records(rig, "tickets");
+            Scenario.await("the functions of all four servers are upgraded", () -> upgraded(rig, 6) == 4);
+            Scenario.await(
+                    "the move is at rest",
+                    () -> !operator.status("merge-tickets").busy());
+            assertThat(operator.status("merge-tickets").phase()).isEqualTo(Phase.WINDOW);
+            assertThat(tickets.list()).containsExactlyInAnyOrderElementsOf(listed(stored, "tickets"));
+
+            int id = 100;
+            for (List<String> step : List.of(
+                    List.of("rollback"), List.of("verify", "cutover"), List.of("verify", "approve", "contract"))) {
+                for (int link = 0; link < 3; link++) {
+                    tickets.put(id++, "{\"title\": \"t\", \"replies\": [{\"body\": \"b\"}]}")
+                            .expect(201);
+                }
+                List<JsonNode> before = tickets.list();
+                step.forEach(verb -> take(operator, verb, "merge-tickets"));
+                assertThat(tickets.list()).as("after %s", step).containsExactlyInAnyOrderElementsOf(before);
+            }
+            assertThat(DirectShards.of(rig.fleet(), "other").sum("SELECT count(DISTINCT id) FROM replies"))
+                    .isEqualTo(30 + 9);
         }
     }
 
