@@ -10,7 +10,8 @@
   <artifactId>switchback-lab</artifactId>
   <description>Load generator, history checker, demo, benchmarks and the tests on a real fleet</description>
   <properties>
-    <fleets.per.core>0.16</fleets.per.core>
+    <!-- A scenario keeps about two cores busy. The rest is for the other suites, and slack, without which starved nodes fail tests. -->
+    <fleets.per.core>0.25</fleets.per.core>
   </properties>
   <dependencies>
     <dependency>
@@ -84,7 +85,7 @@
               junit.jupiter.execution.parallel.config.executor-service = worker_thread_pool
               junit.jupiter.execution.parallel.config.dynamic.factor = ${fleets.per.core}
               junit.jupiter.execution.timeout.default = 5m
-              junit.jupiter.testclass.order.default = org.junit.jupiter.api.ClassOrderer$OrderAnnotation
+              junit.jupiter.testclass.order.default = dev.switchback.lab.scenarios.ScenarioOrder
             </configurationParameters>
           </properties>
         </configuration>

@@ -2,42 +2,57 @@ package dev.switchback.lab.scenarios;
 
 import dev.switchback.fleet.FleetSpec;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.BeforeEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 
 /** Lends each scenario an empty cluster of its own. One that a scenario failed on is stopped, and never lent again. */
 final class ClusterPool implements BeforeEachCallback, AfterEachCallback {
+    /** Scenarios on other shapes change what {@link Cluster#empty} does not put back, such as a store's address. */
+    private static final Set<FleetSpec> POOLED = Set.of(Cluster.USUAL, Cluster.ONE_LINK, Cluster.WITH_SEARCH);
+
     /** JUnit closes it when the run ends. */
     private static final class Idle implements AutoCloseable {
-        final Map<FleetSpec, Deque<Cluster>> clusters = Map.of(
-                Cluster.USUAL,
-                new ConcurrentLinkedDeque<>(),
-                Cluster.ONE_LINK,
-                new ConcurrentLinkedDeque<>(),
-                Cluster.WITH_SEARCH,
-                new ConcurrentLinkedDeque<>());
+        /** Each costs a quarter of a core, and starting one as much as 100 s of that. */
+        private static final int MOST = 4;
+
+        private record Spare(FleetSpec shape, Cluster cluster) {}
+
+        private final Deque<Spare> newestFirst = new ArrayDeque<>();
+
+        synchronized Optional<Cluster> take(FleetSpec shape) {
+            Optional<Spare> found = newestFirst.stream()
+                    .filter(spare -> spare.shape().equals(shape))
+                    .findFirst();
+            found.ifPresent(newestFirst::remove);
+            return found.map(Spare::cluster);
+        }
+
+        /** Gives the one that must make room for it. */
+        synchronized Optional<Cluster> put(FleetSpec shape, Cluster cluster) {
+            newestFirst.push(new Spare(shape, cluster));
+            return newestFirst.size() > MOST
+                    ? Optional.of(newestFirst.removeLast().cluster())
+                    : Optional.empty();
+        }
 
         @Override
         public void close() {
-            clusters.values().stream().flatMap(Deque::stream).toList().parallelStream()
-                    .forEach(Cluster::close);
+            newestFirst.parallelStream().map(Spare::cluster).forEach(Cluster::close);
         }
     }
 
     @Override
     public void beforeEach(ExtensionContext context) {
         Scenario scenario = scenario(context);
-        Cluster spare = isUsual(context) ? idle(context).poll() : null;
-        scenario.cluster = Objects.requireNonNullElseGet(
-                spare,
-                () -> scenario.beginsAsEarlierRelease()
-                        ? scenario.firstRelease().up(scenario.fleetSpec())
-                        : new Cluster(scenario.fleetSpec()));
+        FleetSpec shape = scenario.fleetSpec();
+        scenario.cluster = scenario.beginsAsEarlierRelease()
+                ? scenario.firstRelease().up(shape)
+                : idle(context).take(shape).orElseGet(() -> new Cluster(shape));
     }
 
     @Override
@@ -54,7 +69,7 @@ final class ClusterPool implements BeforeEachCallback, AfterEachCallback {
             }
         } finally {
             if (sound && isUsual(context) && !cluster.wasRecovered()) {
-                idle(context).push(cluster);
+                idle(context).put(scenario(context).fleetSpec(), cluster).ifPresent(Cluster::close);
             } else if (sound) {
                 cluster.close();
             } else {
@@ -66,18 +81,17 @@ final class ClusterPool implements BeforeEachCallback, AfterEachCallback {
     }
 
     private static boolean isUsual(ExtensionContext context) {
-        return idle(context) != null && !scenario(context).beginsAsEarlierRelease();
+        return POOLED.contains(scenario(context).fleetSpec())
+                && !scenario(context).beginsAsEarlierRelease();
     }
 
     private static Scenario scenario(ExtensionContext context) {
         return (Scenario) context.getRequiredTestInstance();
     }
 
-    private static Deque<Cluster> idle(ExtensionContext context) {
+    private static Idle idle(ExtensionContext context) {
         return context.getRoot()
                 .getStore(ExtensionContext.Namespace.GLOBAL)
-                .computeIfAbsent(Idle.class, _ -> new Idle(), Idle.class)
-                .clusters
-                .get(scenario(context).fleetSpec());
+                .computeIfAbsent(Idle.class, _ -> new Idle(), Idle.class);
     }
 }

@@ -10,6 +10,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * the same writes and no migration. No write may fail, and the two must end alike.
  */
 @Execution(ExecutionMode.SAME_THREAD)
+@Order(1)
 class EverydayIT extends SameNameScenario {
     private static final Path EXAMPLES = Path.of("../examples/everyday");
     private static final String ORDERS = """

@@ -6,10 +6,12 @@ import dev.switchback.protocol.operator.MigrationStatus;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** The authority goes back and forth between two stores while wrapped SQL inserts without a pause. */
+@Order(1)
 class ManyHandoffsIT extends Scenario {
     private static final int HANDOFFS = 200;
 

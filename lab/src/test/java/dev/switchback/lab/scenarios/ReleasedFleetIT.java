@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -42,6 +43,7 @@ import tools.jackson.databind.cfg.JsonNodeFeature;
  * The cases run one after the other, since they have the same ports.
  */
 @Execution(ExecutionMode.SAME_THREAD)
+@Order(0)
 class ReleasedFleetIT {
     private static final Path STORED = Path.of("src/test/resources/released");
     private static final List<String> DATASETS = List.of("employees", "leave_requests", "notes");
@@ -117,7 +119,8 @@ class ReleasedFleetIT {
                 Rig rig = Rig.withoutFleet(new Employees(1, 0), false)) {
             open(stored, rig, new FleetSpec(1, 1, 2, Map.of("other", 1)));
             Operator operator = new Operator(rig.fleetFolder());
-            Scenario.await("the group's and the swapped table's functions are upgraded", () -> upgraded(rig, functions) >= 3);
+            Scenario.await(
+                    "the group's and the swapped table's functions are upgraded", () -> upgraded(rig, functions) >= 3);
             List<String> migrations = List.of("move-shop", "widen-events", "move-notes");
             migrations.forEach(each -> Scenario.await(
                     each + " is at rest", () -> !operator.status(each).busy()));

@@ -17,6 +17,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,6 +28,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Follows each tutorial in the release's archive. Its {@code sh} blocks run in one shell, and must not fail. Each line
  * of a {@code text} block must begin some line that the block before it printed, with … for any text.
  */
+@Order(1)
 class TutorialsIT {
     private static final Pattern BLOCK = Pattern.compile("(?ms)^```sh\n(.*?)^```\n(?:```text\n(.*?)^```)?");
     private static final String NEXT_BLOCK = "-- the next block --";

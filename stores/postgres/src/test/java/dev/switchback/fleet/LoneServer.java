@@ -28,6 +28,7 @@ public record LoneServer(
             command.command().addAll(List.of("-c", "fsync=off", "-c", "wal_level=logical"));
             // With a fleet's limit, the store's tests leave 8 GB of log on the disk.
             command.command().addAll(List.of("-c", "max_wal_size=1GB"));
+            command.command().addAll(List.of("-c", "max_connections=400"));
             Stream.of(settings).forEach(setting -> command.command().addAll(List.of("-c", setting)));
             Process process = command.start();
             Thread atExit = new Thread(() -> stop(process, folder.root()));

@@ -23,7 +23,6 @@ record TrainedIndexes(DatasetShard datasetShard, List<String> tables) {
     }
 
     private List<String> statements(Session session) {
-        return session.texts(
-                new SqlTemplate().render("shard/trained_indexes"), (Object) tables.toArray(String[]::new));
+        return session.texts(new SqlTemplate().render("shard/trained_indexes"), (Object) tables.toArray(String[]::new));
     }
 }
