@@ -9,7 +9,8 @@ enum ExitCode {
     USAGE(2),
     REFUSED(3),
     DIFFERENCES(4),
-    UNKNOWN(5);
+    UNKNOWN(5),
+    BLOCKED(6);
 
     final int number;
 

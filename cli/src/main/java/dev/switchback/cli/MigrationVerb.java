@@ -77,6 +77,6 @@ abstract class MigrationVerb extends ChangingVerb {
                         "schema_changed",
                         "hidden_dependency")
                 && !isHalted(status);
-        return clean ? ExitCode.DONE : ExitCode.REFUSED;
+        return clean ? ExitCode.DONE : ExitCode.BLOCKED;
     }
 }

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WaitingTest extends CliFixture {
     private static final String LINE =
@@ -26,15 +25,15 @@ class WaitingTest extends CliFixture {
     @CsvSource(delimiter = '|', textBlock = """
             start plan.yaml --wait | VERIFIED | | 0
             start plan.yaml --wait | VERIFY | misfits differences | 4
-            start plan.yaml --wait | VERIFY | misfits | 3
-            start plan.yaml --wait | EXPAND | step_failed | 3
-            start plan.yaml --wait | ROLLED_BACK | | 3
+            start plan.yaml --wait | VERIFY | misfits | 6
+            start plan.yaml --wait | EXPAND | step_failed | 6
+            start plan.yaml --wait | ROLLED_BACK | | 6
             resume split --wait | VERIFY | differences | 4
             verify split | WINDOW | window_open not_approved | 0
-            verify split | WINDOW | verdict_void | 3
-            verify split | WINDOW | schema_changed | 3
-            verify split | WINDOW | schema_lost | 3
-            verify split | WINDOW | log_behind | 3
+            verify split | WINDOW | verdict_void | 6
+            verify split | WINDOW | schema_changed | 6
+            verify split | WINDOW | schema_lost | 6
+            verify split | WINDOW | log_behind | 6
             cutover split | CANARY | schema_lost | 5
             repair split | VERIFIED | | 0
             repair split | CANARY | differences | 4
@@ -52,7 +51,7 @@ class WaitingTest extends CliFixture {
             contract split --yes | CONTRACT | step_failed | 5
             approve split --wait | WINDOW | window_open | 0
             start plan.yaml --wait | VERIFIED | unwrapped_writers | 0
-            start plan.yaml --wait | DETACHED | detached | 3
+            start plan.yaml --wait | DETACHED | detached | 6
             cutover split | CANARY | mirror_unavailable | 5
             rollback split | ROLLBACK | mirror_unavailable | 5
             rollback split --detach | DETACHED | detached | 0
@@ -72,10 +71,10 @@ class WaitingTest extends CliFixture {
     }
 
     @Test
-    void aPauseEndsTheWaitForAVerdictAsARefusal() {
+    void aPauseEndsTheWaitForAVerdict() {
         controller.on(STATUS, status(Phase.WINDOW, false, true, List.of()));
 
-        assertThat(run("verify split").exitCode()).isEqualTo(3);
+        assertThat(run("verify split").exitCode()).isEqualTo(6);
         assertThat(run("pause split --wait").exitCode()).isZero();
     }
 
@@ -226,10 +225,9 @@ class WaitingTest extends CliFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void aCommittedStartThatMeetsABlockerDoesNotExitAsARefusal() {
         controller.on(STATUS, busy(Phase.BACKFILL), atRest(Phase.VERIFY, "misfits"));
 
-        assertThat(run("start plan.yaml --wait").exitCode()).isNotEqualTo(3);
+        assertThat(run("start plan.yaml --wait").exitCode()).isEqualTo(6);
     }
 }

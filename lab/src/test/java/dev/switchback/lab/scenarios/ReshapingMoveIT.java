@@ -25,7 +25,7 @@ class ReshapingMoveIT extends MoveScenario {
         sql.run(insert(ANN, PERIOD_TWICE));
         startLoad();
 
-        assertThat(blockersOf(3, "start", planFile(), "--wait").get("misfits").keys())
+        assertThat(blockersOf(6, "start", planFile(), "--wait").get("misfits").keys())
                 .containsExactly(Long.toString(ANN));
         records.put(BOB, employee(PERIOD_TWICE)).expect(201);
         awaitStatus(

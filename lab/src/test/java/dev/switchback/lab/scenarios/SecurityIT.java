@@ -185,7 +185,7 @@ class SecurityIT {
                 Resources.example("quillmark/split-pay-history.yaml")
                         .replaceFirst("reversible_for: .*", "reversible_for: 1s"));
         freeze();
-        assertThat(as("ana", 3, "start", plan, "--wait")).contains("frozen: month-end until");
+        assertThat(as("ana", 6, "start", plan, "--wait")).contains("frozen: month-end until");
         assertThat(status().copiedRecords()).isZero();
         assertThat(as("vic", 0, "freezes")).contains("in force until");
         assertThat(as("oz", 1, "freezes", "lift", "month-end")).contains("needs the role approver");
