@@ -391,6 +391,9 @@ components:
             name: {type: string}
             roles: {$ref: "#/components/schemas/Roles"}
             hash: {$ref: "#/components/schemas/Hash"}
+            datasets: {$ref: "#/components/schemas/Texts"}
+        - required: [verb, key]
+          properties: {verb: {enum: [revoke_certificate]}, key: {type: string, description: "The SHA-256, in hex, of its public key in DER form."}}
         - required: [verb, name, hash, grace]
           properties:
             verb: {enum: [rotate_token]}
@@ -550,11 +553,13 @@ components:
       properties:
         name: {type: string}
         roles: {$ref: "#/components/schemas/Roles"}
+        datasets: {type: array, items: {type: string}, description: Those that it opens without the role `application`.}
+        unconfirmed: {type: boolean, description: It is from before a recovery and does not work yet.}
         old_secret_until: {type: [string, "null"], format: date-time}
     Tokens:
       type: object
       required: [tokens]
-      properties: {tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}}
+      properties: {tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}, revoked_keys: {$ref: "#/components/schemas/Texts"}}
     Freeze:
       type: object
       required: [name, from, until, zone]

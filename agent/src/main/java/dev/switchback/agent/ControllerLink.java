@@ -57,6 +57,7 @@ final class ControllerLink implements AutoCloseable {
         this.news = news;
         this.lastKnown = new LastKnown<>(config, Orders.class);
         this.ofLastRun = lastKnown.read();
+        ofLastRun.ifPresent(orders -> config.refuseKeys(orders.revokedKeys()));
         this.trials = new Trials(shards::reaches);
     }
 
@@ -147,6 +148,7 @@ final class ControllerLink implements AutoCloseable {
         if (orders.revision() > held.revision() || !answered) {
             answered = true;
             held = orders;
+            config.refuseKeys(orders.revokedKeys());
             lastKnown.keep(orders);
             shards.obey(orders);
         }

@@ -1,16 +1,22 @@
 package dev.switchback.cli;
 
 import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.Trust;
+import dev.switchback.protocol.access.CertificateKeys;
 import dev.switchback.protocol.access.Role;
 import dev.switchback.protocol.access.Token;
 import dev.switchback.protocol.access.TokenList;
 import dev.switchback.protocol.access.UnconfirmedRouters;
 import dev.switchback.protocol.operator.Command;
+import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -26,16 +32,39 @@ final class TokenVerbs extends Verb {
     @Override
     ExitCode run() {
         TokenList list = controllers().get(TokenList.PATH, TokenList.class);
-        output().result(() -> list.tokens().isEmpty() ? "no named tokens" : table(list), list);
+        output().result(() -> text(list), list);
         return ExitCode.DONE;
     }
 
+    private static String text(TokenList list) {
+        Stream<String> unconfirmed = list.tokens().stream()
+                .filter(TokenList.Entry::unconfirmed)
+                .map(token -> token.name()
+                        + " is from before a recovery, and works once a router has confirmed it; or run: switchback tokens rotate "
+                        + token.name());
+        return Stream.of(
+                        Stream.of(
+                                list.tokens().isEmpty()
+                                        ? "no named tokens"
+                                        : table(list).stripTrailing()),
+                        unconfirmed,
+                        list.revokedKeys().stream().map(key -> "revoked: the certificates of key " + key))
+                .flatMap(lines -> lines)
+                .collect(Collectors.joining("\n"));
+    }
+
     private static String table(TokenList list) {
-        TextTable table = new TextTable("TOKEN", "ROLES", "OLD SECRET WORKS UNTIL");
+        TextTable table = new TextTable("TOKEN", "ROLES", "DATASETS", "OLD SECRET WORKS UNTIL");
         for (TokenList.Entry token : list.tokens()) {
+            boolean limited = !token.datasets().isEmpty();
             table.row(
                     token.name(),
-                    token.roles().stream().map(Role::label).collect(Collectors.joining(",")),
+                    Stream.concat(limited ? Stream.of(Role.APPLICATION) : Stream.empty(), token.roles().stream())
+                            .map(Role::label)
+                            .collect(Collectors.joining(",")),
+                    limited
+                            ? String.join(",", token.datasets())
+                            : token.roles().contains(Role.APPLICATION) ? "all" : "-",
                     token.oldSecretUntil() == null
                             ? "-"
                             : token.oldSecretUntil()
@@ -97,9 +126,23 @@ final class TokenVerbs extends Verb {
                 description = "application, viewer, operator or approver; or several.")
         private List<Role> roles;
 
+        @Option(
+                names = "--dataset",
+                split = ",",
+                paramLabel = "NAME",
+                description = "The only datasets that an application's token opens. Default: all.")
+        private List<String> datasets = List.of();
+
         @Override
         Command command() {
-            return new Command.AddToken(name, roles, Token.hashOf(secret));
+            if (!datasets.isEmpty() && !roles.contains(Role.APPLICATION)) {
+                throw misuse("--dataset limits only the role application");
+            }
+            // Without that role, a controller that knows no such list gives the token too little, and not too much.
+            List<Role> whole = roles.stream()
+                    .filter(role -> datasets.isEmpty() || role != Role.APPLICATION)
+                    .toList();
+            return new Command.AddToken(name, whole, Token.hashOf(secret), datasets);
         }
     }
 
@@ -127,14 +170,32 @@ final class TokenVerbs extends Verb {
         }
     }
 
-    @CommandLine.Command(name = "revoke", description = "End a token, with all of its secrets.")
+    @CommandLine.Command(
+            name = "revoke",
+            description = "End a token, with all of its secrets, or a node's certificate.")
     static final class Revoke extends ChangingVerb {
-        @Parameters(paramLabel = "NAME", description = "The token.")
-        private String name;
+        @Parameters(paramLabel = "NAME", arity = "0..1", description = "The token.")
+        private @Nullable String name;
+
+        @Option(
+                names = "--certificate",
+                paramLabel = "FILE",
+                description = "End this certificate instead, and any other of its key.")
+        private @Nullable Path certificate;
 
         @Override
         Command command() {
-            return new Command.RevokeToken(name);
+            if (name != null && certificate == null) {
+                return new Command.RevokeToken(name);
+            }
+            if (name != null || certificate == null) {
+                throw misuse("give either a token's name or --certificate");
+            }
+            X509Certificate first = Trust.certificatesIn(certificate).getFirst();
+            if (first.getBasicConstraints() >= 0) {
+                throw misuse(certificate + " is an authority's; to end that, take it out of each node's --tls-ca");
+            }
+            return new Command.RevokeCertificate(CertificateKeys.nameOf(first));
         }
 
         @Override

@@ -78,7 +78,7 @@ public final class ControllerNode implements AutoCloseable {
             Map<String, String> raftPeersByName,
             @Nullable Webhook webhook,
             int entriesPerSnapshot) {
-        Replica replica = new Replica();
+        Replica replica = new Replica(state -> config.refuseKeys(state.policy().revokedKeys()));
         Seat seat = open(config, dataDir, raftPeersByName, replica, entriesPerSnapshot);
         ControllerNode node = new ControllerNode(seat, new NodeServer(config, EVENT_LOOPS));
         try {

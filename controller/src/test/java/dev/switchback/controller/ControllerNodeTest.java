@@ -290,11 +290,11 @@ class ControllerNodeTest {
         eventually(() -> trio.snapshots(0), found -> !found.isEmpty());
         trio.stop(0);
         Path snapshot = trio.snapshots(0).getLast();
-        Files.writeString(snapshot, Files.readString(snapshot).replaceFirst("\"format\":5", "\"format\":7"));
+        Files.writeString(snapshot, Files.readString(snapshot).replaceFirst("\"format\":6", "\"format\":8"));
         MD5FileUtil.computeAndSaveMd5ForFile(snapshot.toFile());
 
         assertThatThrownBy(() -> trio.start(0))
-                .hasMessageContaining("has format 7, and this release reads only formats 1 to 6");
+                .hasMessageContaining("has format 8, and this release reads only formats 1 to 7");
     }
 
     @Test

@@ -8,6 +8,7 @@ import static dev.switchback.core.Scenario.VERIFY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.core.cluster.RevivedTokens;
+import dev.switchback.core.cluster.Tokens;
 import dev.switchback.core.decision.Input;
 import dev.switchback.core.decision.Outcome;
 import dev.switchback.core.decision.Views;
@@ -24,7 +25,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What becomes of a token's secrets, and who may approve. */
 class TokensTest {
@@ -62,11 +62,13 @@ class TokensTest {
                 held(new Scenario().pass(Duration.ofDays(1)).join("router"));
 
         world.state = Recovery.begin(backup, "ann", "restore", "", world.now);
-        for (HeldTokens harmless : List.of(early, ofOtherControllers)) {
-            world.input(new Input.EndRevivedTokens(harmless));
-            assertThat(accepted(world)).containsExactly("ana", "shop", "third");
-        }
+        world.input(new Input.EndRevivedTokens(ofOtherControllers));
+        assertThat(accepted(world)).isEmpty();
+        world.input(new Input.EndRevivedTokens(early));
+        assertThat(accepted(world)).containsExactly("ana", "shop");
         world.input(new Input.EndRevivedTokens(late));
+        assertThat(accepted(world)).containsExactly("third");
+        world.input(new Input.EndRevivedTokens(early));
         assertThat(accepted(world)).containsExactly("third");
 
         world.run(add("ana", Role.APPLICATION));
@@ -160,7 +162,6 @@ class TokensTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void aRevokedTokenStaysSoBeforeAnyRouterHasReachedRestoredControllers() {
         Scenario world = new Scenario().run(add("shop", Role.APPLICATION));
         State backup = world.state;
@@ -169,5 +170,62 @@ class TokensTest {
         world.state = Recovery.begin(backup, "ann", "restore", "", world.now);
 
         assertThat(accepted(world)).isEmpty();
+        assertThat(Tokens.list(world.state, world.now).tokens().getFirst().unconfirmed())
+                .isTrue();
+        assertThat(accepted(world.run(rotate("second", HOUR)))).containsExactly("second");
+    }
+
+    @Test
+    void aRouterThatKnowsLessThanTheBackupConfirmsNothing() {
+        Scenario world = new Scenario().run(add("shop", Role.APPLICATION));
+        HeldTokens stale = held(world);
+        State backup = world.pass(HOUR).run(rotate("second", HOUR)).state;
+        world.state = Recovery.begin(backup, "ann", "restore", "", world.now);
+
+        assertThat(RevivedTokens.exist(world.state, stale)).isFalse();
+    }
+
+    @Test
+    void aRouterThatJoinedInBetweenCanConfirmATokenAfterTheNextRecovery() {
+        Scenario world = new Scenario().run(add("shop", Role.APPLICATION));
+        HeldTokens first = held(world);
+        State backup = world.state;
+        world.state = Recovery.begin(backup, "ann", "restore", "", world.pass(HOUR).now);
+        HeldTokens second = held(world);
+        world.input(new Input.EndRevivedTokens(first));
+        second = second.with(RevivedTokens.routing(world.state));
+
+        world.state = Recovery.begin(backup, "ann", "restore", "", world.pass(HOUR).now);
+        world.input(new Input.EndRevivedTokens(second));
+
+        assertThat(accepted(world)).containsExactly("shop");
+    }
+
+    @Test
+    void aTokenKeepsItsDatasetsAndGetsNoRoleThatOpensOthers() {
+        Scenario world = new Scenario()
+                .run(new Command.AddToken("shop", List.of(Role.APPLICATION), Token.hashOf("shop"), List.of("orders")))
+                .run(rotate("second", HOUR));
+
+        Token token = Views.routing(world.state).tokens().getFirst();
+        assertThat(token.datasets()).containsExactly("orders");
+        assertThat(token.has(Role.APPLICATION)).isFalse();
+    }
+
+    @Test
+    void everyNodeIsToldOfARevokedCertificateAlsoAfterARecovery() {
+        String key = Token.hashOf("a public key");
+        Scenario world = new Scenario().join("router");
+        State backup = world.state;
+        HeldTokens router = held(world.run(new Command.RevokeCertificate(key)));
+        world.state = Recovery.begin(backup, "ann", "restore", "", world.pass(HOUR).now);
+        long published = world.state.revisions().orders();
+
+        world.input(new Input.EndRevivedTokens(
+                router.toTellBefore(RevivedTokens.routing(world.state)).orElseThrow()));
+
+        assertThat(Views.routing(world.state).revokedKeys()).containsExactly(key);
+        assertThat(Views.orders(world.state).revokedKeys()).containsExactly(key);
+        assertThat(world.state.revisions().orders()).isGreaterThan(published);
     }
 }

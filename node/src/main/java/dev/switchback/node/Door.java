@@ -3,6 +3,7 @@ package dev.switchback.node;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.access.Role;
 import dev.switchback.protocol.access.Token;
+import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.RoutingContext;
@@ -11,7 +12,6 @@ import java.security.MessageDigest;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
-import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
 /** What a request proves about its sender. Each kind of node decides from this whom it lets in. */
@@ -19,13 +19,13 @@ public final class Door {
     private static final String SCHEME = "Bearer ";
 
     private final List<byte[]> clusterTokens;
-    private final boolean asksForCertificates;
+    private final @Nullable NodeTls tls;
 
     Door(NodeConfig config) {
         clusterTokens = Stream.concat(Stream.of(config.token()), Stream.ofNullable(config.secondToken()))
                 .map(token -> token.getBytes(StandardCharsets.UTF_8))
                 .toList();
-        asksForCertificates = config.tls() != null;
+        tls = config.tls();
     }
 
     /** Empty if the request has none. */
@@ -51,14 +51,21 @@ public final class Door {
         if (!isClusterToken(secretOf(context.request()))) {
             throw unauthorized();
         }
-        if (asksForCertificates) {
-            try {
-                context.request().sslSession().getPeerPrincipal();
-            } catch (SSLPeerUnverifiedException _) {
-                throw new ProblemException(403, "not_a_node", "only a node, with its certificate, may call this path");
-            }
+        if (tls != null && !tls.peers().knows(context.request().connection())) {
+            throw new ProblemException(403, "not_a_node", "only a node, with its certificate, may call this path");
         }
         context.next();
+    }
+
+    /** Whether this node's own certificate has that key. */
+    public boolean shows(String key) {
+        return tls != null && tls.ownKey().equals(key);
+    }
+
+    void watch(HttpConnection connection) {
+        if (tls != null) {
+            tls.peers().watch(connection);
+        }
     }
 
     /** Fails with a 401 if there is no such token, and with a 403 if it lacks the role. */

@@ -34,6 +34,13 @@ public record NodeConfig(
         return new ApiClient(nodes, token, tls == null ? null : tls.sockets());
     }
 
+    /** From now on this node has no dealings with a peer whose certificate has one of these keys. */
+    public void refuseKeys(List<String> revoked) {
+        if (tls != null) {
+            tls.peers().revoke(revoked);
+        }
+    }
+
     @Override
     public String toString() {
         return name + " at " + listen;

@@ -166,6 +166,7 @@ public final class NodeServer implements AutoCloseable {
         UnreadReplies unread = new UnreadReplies(door);
         vertx.deployVerticle(
                         () -> context -> vertx.createHttpServer(options)
+                                .connectionHandler(door::watch)
                                 .requestHandler(unread.counting(refusingBadEscapes(handlers.get())))
                                 .invalidRequestHandler(NodeServer::refuseMalformed)
                                 .listen(),

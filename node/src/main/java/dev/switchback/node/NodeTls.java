@@ -1,6 +1,7 @@
 package dev.switchback.node;
 
 import dev.switchback.protocol.Trust;
+import dev.switchback.protocol.access.CertificateKeys;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.ClientAuth;
 import io.vertx.core.http.HttpClientOptions;
@@ -22,6 +23,7 @@ import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManager;
+import javax.net.ssl.X509ExtendedTrustManager;
 
 /** A node's certificate and key, which it shows as a server and as a client, and the authorities of its peers. */
 public final class NodeTls {
@@ -30,7 +32,8 @@ public final class NodeTls {
 
     private final Path certificateFile;
     private final KeyManagerFactory keys;
-    private final Trust trust;
+    private final PeerTrust peers;
+    private final String ownKey;
     private final Instant expires;
     private final SSLContext context;
 
@@ -40,8 +43,9 @@ public final class NodeTls {
     /** Fails with a 400 that names the file at fault. */
     public NodeTls(Path certificateFile, Path keyFile, Path authoritiesFile) {
         this.certificateFile = certificateFile;
-        trust = Trust.in(authoritiesFile);
-        Trust.in(certificateFile);
+        peers = new PeerTrust(
+                (X509ExtendedTrustManager) Trust.in(authoritiesFile).managers().getTrustManagers()[0]);
+        ownKey = CertificateKeys.nameOf(Trust.certificatesIn(certificateFile).getFirst());
         PemKeyCertOptions pem = new PemKeyCertOptions()
                 .setCertValue(Buffer.buffer(Trust.pem(certificateFile)))
                 .setKeyValue(Buffer.buffer(Trust.pem(keyFile)));
@@ -55,7 +59,7 @@ public final class NodeTls {
             // The cause is left out, because it may quote the key.
             throw Trust.badFile(keyFile + " must hold an RSA or EC private key in PEM form, with no passphrase");
         }
-        context = trust.context(keys.getKeyManagers());
+        context = Trust.context(keys.getKeyManagers(), peers);
         sockets = context.getSocketFactory();
     }
 
@@ -113,7 +117,7 @@ public final class NodeTls {
     }
 
     public TrustManager trustManager() {
-        return trust.managers().getTrustManagers()[0];
+        return peers;
     }
 
     /** For calls to other nodes. */
@@ -122,7 +126,7 @@ public final class NodeTls {
                 .setUseAlpn(true)
                 .setVerifyHost(true)
                 .setKeyCertOptions(KeyCertOptions.wrap(keys))
-                .setTrustOptions(TrustOptions.wrap(trust.managers()));
+                .setTrustOptions(TrustOptions.wrap(peers));
     }
 
     /** A certificate is asked for and not demanded, because applications, operators and probes come with none. */
@@ -131,7 +135,15 @@ public final class NodeTls {
                 .setUseAlpn(true)
                 .setClientAuth(ClientAuth.REQUEST)
                 .setKeyCertOptions(KeyCertOptions.wrap(keys))
-                .setTrustOptions(TrustOptions.wrap(trust.managers()));
+                .setTrustOptions(TrustOptions.wrap(peers));
+    }
+
+    PeerTrust peers() {
+        return peers;
+    }
+
+    String ownKey() {
+        return ownKey;
     }
 
     SSLSocketFactory sockets() {

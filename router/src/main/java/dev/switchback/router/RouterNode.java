@@ -3,16 +3,20 @@ package dev.switchback.router;
 import dev.switchback.node.Door;
 import dev.switchback.node.NodeConfig;
 import dev.switchback.node.NodeServer;
+import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.access.Role;
 import dev.switchback.protocol.access.Token;
 import dev.switchback.protocol.data.ChannelFormat;
 import dev.switchback.protocol.data.DataReply;
+import dev.switchback.protocol.search.IndexRoutes;
 import dev.switchback.router.port.RoutedDatabases;
 import dev.switchback.router.port.SessionCensus;
 import dev.switchback.router.sql.SqlPort;
 import io.micrometer.core.instrument.Gauge;
 import io.vertx.core.http.HttpServerRequest;
 import java.time.Duration;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +51,7 @@ public final class RouterNode implements AutoCloseable {
 
     static RouterNode start(NodeConfig config, SqlPort.@Nullable Options sql, Limits limits) {
         Routes routes = new Routes(LayoutNames.askingAgents(config));
+        routes.watch(() -> config.refuseKeys(routes.table().revokedKeys()));
         RollMembership roll = new RollMembership(config, routes);
         Budget budget = new Budget(limits.budgetBytes(), limits.connectionBytes());
         NodeServer server = new NodeServer(config, EVENT_LOOPS);
@@ -117,8 +122,27 @@ public final class RouterNode implements AutoCloseable {
                 // A router that gets no tables cannot know, and its 401 would keep the client from trying another.
                 roll.requireServing();
             }
-            Door.require(token, Role.APPLICATION);
+            if (token == null || token.datasets().isEmpty()) {
+                Door.require(token, Role.APPLICATION);
+            } else if (datasetOf(request, routes)
+                    .filter(token.datasets()::contains)
+                    .isEmpty()) {
+                throw new ProblemException(
+                        403, "forbidden", token.name() + " opens only " + String.join(", ", token.datasets()));
+            }
         }
+    }
+
+    /** It reads the path as {@link RecordApi} does. */
+    private static Optional<String> datasetOf(HttpServerRequest request, Routes routes) {
+        String path = Objects.requireNonNullElse(request.path(), "");
+        Optional<String> index = SearchExchange.indexIn(path);
+        return Target.parse(path)
+                .map(Target::dataset)
+                .or(() -> index.isPresent()
+                        ? index.map(routes.table().indexes()::get).map(IndexRoutes::dataset)
+                        : ServiceTarget.match(routes.services(), path, request.query())
+                                .map(target -> target.service().dataset()));
     }
 
     /** Refuses new requests, lets those in flight and open transactions end, stops listening, and only then leaves the roll. */

@@ -15,6 +15,8 @@ import dev.switchback.protocol.routing.KnownLayouts;
 import dev.switchback.protocol.routing.LiveSecrets;
 import dev.switchback.protocol.routing.RouterCall;
 import dev.switchback.protocol.routing.RoutingTable;
+import dev.switchback.protocol.search.IndexRoutes;
+import dev.switchback.protocol.spec.ServiceSpec;
 import io.vertx.core.http.HttpServerRequest;
 import java.io.IOException;
 import java.net.Socket;
@@ -163,8 +165,38 @@ class RollMembershipTest extends RouterFixture {
         assertThat(header(write.join(), "Switchback-Layout")).isEqualTo("original");
     }
 
+    @Test
+    void aTokenThatListsDatasetsOpensOnlyTheirRecordsIndexesAndServices() throws IOException {
+        List<Token> tokens = Stream.of("people", "files")
+                .map(dataset -> new Token(
+                        dataset,
+                        List.of(),
+                        List.of(new Token.Secret(Token.hashOf("sbt_" + dataset), null)),
+                        List.of(dataset)))
+                .toList();
+        controller.table = new RoutingTable(
+                2,
+                controller.table.datasets(),
+                Map.of("leave", new ServiceSpec("leave", "people", "/people/{key}/leave", Map.of())),
+                Map.of("staff", new IndexRoutes(List.of(agent.url()), "people")),
+                tokens,
+                Map.of(),
+                null);
+        otherController.table = controller.table;
+        start(patient());
+
+        for (String path : List.of(KEY, PEOPLE, "/v1/indexes/staff/_search", "/people/1/leave")) {
+            assertThat(statusWith("sbt_people", path)).as(path).isNotIn(401, 403);
+            assertThat(statusWith("sbt_files", path)).as(path).isEqualTo(403);
+        }
+    }
+
     private int statusWith(String secret) {
-        HttpRequest request = HttpRequest.newBuilder(url.resolve(KEY))
+        return statusWith(secret, KEY);
+    }
+
+    private int statusWith(String secret, String path) {
+        HttpRequest request = HttpRequest.newBuilder(url.resolve(path))
                 .header("Authorization", "Bearer " + secret)
                 .build();
         return http.sendAsync(request, HttpResponse.BodyHandlers.discarding())

@@ -204,8 +204,10 @@ public final class NodeApi {
 
     private LiveSecrets liveSecrets() {
         State state = replica.state();
+        // A router that asks takes no secret from this, and may be the one that can confirm those that it has.
         return new LiveSecrets(
-                state.revisions().routing(), new Keyring(state.policy().tokens().values()).live());
+                state.revisions().routing(),
+                new Keyring(state.policy().everyToken().values()).live());
     }
 
     private Object endRevivedTokens(HeldTokens held) {

@@ -14,6 +14,7 @@ import dev.switchback.core.state.State;
 import dev.switchback.core.status.Details;
 import dev.switchback.core.status.Statuses;
 import dev.switchback.node.NodeServer;
+import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.operator.ClusterStatus;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.CommandReply;
@@ -84,6 +85,13 @@ public final class OperatorApi {
     }
 
     public CommandReply command(CommandRequest request) {
+        if (request.command() instanceof Command.RevokeCertificate(String key)
+                && server.door().shows(key)) {
+            throw ProblemException.refused(
+                    "certificate_in_use",
+                    "this controller shows that certificate, and the other nodes would turn it away",
+                    "first restart each node that has it with a certificate of a new key");
+        }
         Outcome outcome = quorum.decide(
                 new Input.Operate(request, null, sessionsFor(request.command())), gatedMigration(request.command()));
         // It asks again only if the store or the layout was replaced during the inspection.

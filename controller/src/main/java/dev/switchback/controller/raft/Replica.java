@@ -8,20 +8,32 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** This controller's copy of the committed state, and those who wait for it to move on. */
 public final class Replica {
     private final Set<Waiter> waiters = ConcurrentHashMap.newKeySet();
+    private final Consumer<State> follower;
     private volatile State state = State.EMPTY;
 
     private record Waiter(Predicate<State> condition, CompletableFuture<Boolean> met) {}
+
+    public Replica() {
+        this(_ -> {});
+    }
+
+    /** {@code follower} is given each state before anyone else sees it, and must not block. */
+    public Replica(Consumer<State> follower) {
+        this.follower = follower;
+    }
 
     public State state() {
         return state;
     }
 
     void advance(State next) {
+        follower.accept(next);
         state = next;
         for (Waiter waiter : waiters) {
             if (waiter.condition().test(next)) {

@@ -14,16 +14,15 @@ import tools.jackson.databind.util.RawValue;
 
 /** The forms in which log entries and snapshots are stored: JSON, with the format's version beside the content. */
 public final class Stored {
-    /** Each format only adds to the one before, so earlier ones read as they are. Format 6 attaches a detached store as it is. */
-    private static final int FORMAT = 6;
+    /** Each format only adds to the one before, so earlier ones read as they are. Format 7 narrows who may do what. */
+    private static final int FORMAT = 7;
 
     /**
-     * What a controller that knows only format 5 would misread. All else is stored as format 5, because that controller
+     * What a controller that knows only format 6 would misread. All else is stored as format 6, because that controller
      * stops at a later one, and an upgrade that takes one controller at a time would then lose its majority.
      */
-    private static final Pattern OF_FORMAT_6 =
-            Pattern.compile("\"reattach\":\\{|\"detached_at\":\\d|\"port_only\":true|\"acknowledge\":\"queued\""
-                    + "|\"source\":\"group\"");
+    private static final Pattern OF_FORMAT_7 =
+            Pattern.compile("\"datasets\":\\[\"|\"revoked_keys\":\\[|\"unconfirmed\":\\{");
 
     private Stored() {}
 
@@ -41,7 +40,7 @@ public final class Stored {
 
     public static byte[] write(Object content) {
         String json = Json.text(content);
-        return Json.bytes(new Envelope(OF_FORMAT_6.matcher(json).find() ? FORMAT : FORMAT - 1, new RawValue(json)));
+        return Json.bytes(new Envelope(OF_FORMAT_7.matcher(json).find() ? FORMAT : FORMAT - 1, new RawValue(json)));
     }
 
     static <T> T read(Path file, Class<T> type) throws IOException {

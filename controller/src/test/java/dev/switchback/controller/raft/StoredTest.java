@@ -8,28 +8,22 @@ import dev.switchback.core.decision.Input;
 import dev.switchback.core.decision.Outcome;
 import dev.switchback.core.decision.Views;
 import dev.switchback.core.rules.Rules;
-import dev.switchback.core.state.Index;
-import dev.switchback.core.state.Intent;
-import dev.switchback.core.state.Migration;
-import dev.switchback.core.state.SuspendedLayout;
+import dev.switchback.core.state.Policy;
+import dev.switchback.core.state.State;
 import dev.switchback.node.NodeConfig;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Json;
-import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.access.Role;
+import dev.switchback.protocol.access.Token;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.CommandRequest;
 import dev.switchback.protocol.orders.MigrationOrders;
-import dev.switchback.protocol.orders.MoveOrders;
-import dev.switchback.protocol.search.Acknowledge;
-import dev.switchback.protocol.search.IndexPlan;
 import dev.switchback.protocol.spec.TableSpec;
-import dev.switchback.protocol.spec.WhenDown;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -69,45 +63,18 @@ class StoredTest {
 
     @Test
     void onlyWhatTheReleaseBeforeWouldMisreadIsStoredInALaterFormat() {
-        Epoch epoch = new Epoch(2);
-        Intent plain = new Intent(epoch, List.of(), null);
-        Index index = Index.of(indexPlan(WhenDown.SUSPEND), 1);
-        SuspendedLayout suspended =
-                new SuspendedLayout(new LayoutId(2), SuspendedLayout.Stage.SUSPENDED, epoch, Instant.EPOCH, "down", 0);
+        Token ofAll = new Token("shop", List.of(Role.APPLICATION), List.of());
+        Policy usual = Policy.EMPTY.withToken("shop", ofAll);
 
-        assertThat(List.of(
-                        plain.suspending("run", epoch),
-                        index.with(suspended),
-                        indexPlan(WhenDown.WAIT),
-                        new MoveOrders(null, null, false)))
-                .map(StoredTest::formatOf)
-                .containsOnly(5);
-        assertThat(List.of(
-                        new Migration(null, null, null, null, new Migration.Reattach(epoch, null, null)),
-                        new MoveOrders(null, null, false, epoch)))
+        assertThat(List.of(State.EMPTY, usual, TableSpec.EVERY_TABLE))
                 .map(StoredTest::formatOf)
                 .containsOnly(6);
-    }
-
-    private static IndexPlan indexPlan(WhenDown whenDown) {
-        return new IndexPlan(
-                "build",
-                "people",
-                Duration.ZERO,
-                "staff",
-                "staff",
-                "search",
-                null,
-                "{}",
-                "{}",
-                "SELECT",
-                whenDown,
-                Acknowledge.INDEXED);
-    }
-
-    @Test
-    void aGroupIsOfTheFormatThatKnowsIt() {
-        assertThat(formatOf(TableSpec.EVERY_TABLE)).isEqualTo(6);
+        assertThat(List.of(
+                        usual.withToken("till", new Token("till", List.of(), List.of(), List.of("orders"))),
+                        usual.withRevokedKey("key"),
+                        usual.withNoTokenConfirmed()))
+                .map(StoredTest::formatOf)
+                .containsOnly(7);
     }
 
     private static int formatOf(Object content) {

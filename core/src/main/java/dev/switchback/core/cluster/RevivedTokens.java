@@ -6,6 +6,8 @@ import dev.switchback.core.query.Recoveries;
 import dev.switchback.core.state.Event;
 import dev.switchback.core.state.Policy;
 import dev.switchback.core.state.State;
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.Past;
 import dev.switchback.protocol.access.Token;
 import dev.switchback.protocol.routing.HeldTokens;
 import dev.switchback.protocol.routing.RoutingTable;
@@ -18,7 +20,10 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 
-/** A recovery can lose a revocation or a rotation. A router that has kept running knows what had become of each token. */
+/**
+ * A recovery can lose a revocation or a rotation, so it leaves every token unconfirmed. A router that has kept running, or kept its
+ * folder, knows what had become of each.
+ */
 public final class RevivedTokens {
     private static final Set<String> GIVING_A_SECRET = Set.of("add_token", "rotate_token");
     private static final String REVOKED = "revoke_token";
@@ -29,44 +34,62 @@ public final class RevivedTokens {
 
     private RevivedTokens() {}
 
-    /** The routing table, with what a router will need for this. */
+    /** The routing table, with what a router will need for this. It says nothing of a token that is unconfirmed. */
     public static RoutingTable routing(State state) {
-        return Views.routing(state).with(Recoveries.pastOf(state, CHANGES));
+        Past past = Recoveries.pastOf(state, CHANGES);
+        Map<String, Instant> changedAt = new TreeMap<>(past.changedAt());
+        // A token can outlast its entries in the audit log.
+        state.policy().tokens().keySet().forEach(name -> changedAt.putIfAbsent(name, Instant.EPOCH));
+        changedAt.keySet().removeAll(state.policy().unconfirmed().keySet());
+        return Views.routing(state).with(new Past(changedAt, past.recovered()));
     }
 
+    /** Whether the router's word would change anything. */
     public static boolean exist(State state, HeldTokens held) {
-        return !corrected(state, held).equals(state.policy().tokens());
+        Draft draft = new Draft(state, state.at());
+        end(draft, held);
+        return !draft.state().policy().equals(state.policy());
     }
 
+    /** Once a token is confirmed this only takes away from it, so routers may speak in any order. */
     public static void end(Draft draft, HeldTokens held) {
-        Policy policy = draft.state().policy();
-        Map<String, Token> corrected = corrected(draft.state(), held);
-        if (corrected.equals(policy.tokens())) {
-            return;
+        State state = draft.state();
+        for (Token token : state.policy().everyToken().values()) {
+            Instant seenAt = held.past().changedAt().get(token.name());
+            boolean confirms = state.policy().unconfirmed().containsKey(token.name())
+                    && seenAt != null
+                    && !seenAt.isBefore(state.audit().lastAt(token.name(), CHANGES));
+            if (confirms || Recoveries.isOutdatedBy(held.past(), state, token.name(), GIVING_A_SECRET)) {
+                keepOnly(draft, token, secretsLeft(token, held), Objects.requireNonNull(seenAt));
+            }
         }
-        draft.emit(new Event.PolicySet(policy.withTokens(corrected)));
-        for (Token revived : new TreeMap<>(policy.tokens()).values()) {
-            Token now = corrected.get(revived.name());
-            if (!revived.equals(now)) {
-                draft.auditAsOf(
-                        Objects.requireNonNull(held.past().changedAt().get(revived.name())),
-                        now == null ? REVOKED : SECRET_ENDED,
-                        revived.name(),
-                        "a router had seen a secret of token " + revived.name() + " end before the recovery");
+        for (String key : held.revokedKeys()) {
+            if (Recoveries.latest(state).isPresent()
+                    && !state.policy().revokedKeys().contains(key)) {
+                draft.emit(new Event.PolicySet(draft.state().policy().withRevokedKey(key)));
+                draft.audit(
+                        Draft.CONTROLLER,
+                        "revoke_certificate",
+                        key,
+                        Epoch.NONE,
+                        "a router had seen it revoked before the recovery");
             }
         }
     }
 
-    /** It only ever takes away, so routers may speak in any order. */
-    private static Map<String, Token> corrected(State state, HeldTokens held) {
-        Map<String, Token> tokens = new TreeMap<>(state.policy().tokens());
-        for (Token token : state.policy().tokens().values()) {
-            if (Recoveries.isOutdatedBy(held.past(), state, token.name(), GIVING_A_SECRET)) {
-                List<Token.Secret> left = secretsLeft(token, held);
-                tokens.compute(token.name(), (name, _) -> left.isEmpty() ? null : new Token(name, token.roles(), left));
-            }
+    private static void keepOnly(Draft draft, Token token, List<Token.Secret> left, Instant seenAt) {
+        Policy policy = draft.state().policy();
+        Policy corrected = policy.withToken(token.name(), left.isEmpty() ? null : token.with(left));
+        if (!corrected.equals(policy)) {
+            draft.emit(new Event.PolicySet(corrected));
         }
-        return tokens;
+        if (!left.equals(token.secrets())) {
+            draft.auditAsOf(
+                    seenAt,
+                    left.isEmpty() ? REVOKED : SECRET_ENDED,
+                    token.name(),
+                    "a router had seen a secret of token " + token.name() + " end before the recovery");
+        }
     }
 
     private static List<Token.Secret> secretsLeft(Token token, HeldTokens held) {

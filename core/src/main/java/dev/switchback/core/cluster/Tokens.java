@@ -18,16 +18,17 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** Adding, rotating and revoking named tokens. Only a secret's hash ever gets here. */
+/** Adding, rotating and revoking named tokens, and revoking certificates. Only a secret's hash ever gets here. */
 public final class Tokens {
     private static final int MOST_TOKENS = 1000;
+    private static final int MOST_DATASETS = 100;
     private static final int MOST_SECRETS = 4;
     private static final Duration LONGEST_GRACE = Duration.ofDays(30);
     private static final Pattern HASH = Pattern.compile("[0-9a-f]{64}");
@@ -35,23 +36,33 @@ public final class Tokens {
     private Tokens() {}
 
     public static TokenList list(State state, Instant now) {
-        return new TokenList(state.policy().tokens().values().stream()
-                .map(token -> new TokenList.Entry(
-                        token.name(),
-                        token.roles(),
-                        token.secrets().stream()
-                                .map(Token.Secret::until)
-                                .filter(Objects::nonNull)
-                                .filter(now::isBefore)
-                                .max(Comparator.naturalOrder())
-                                .orElse(null)))
-                .toList());
+        return new TokenList(
+                state.policy().everyToken().values().stream()
+                        .map(token -> new TokenList.Entry(
+                                token.name(),
+                                token.roles(),
+                                token.datasets(),
+                                token.secrets().stream()
+                                        .map(Token.Secret::until)
+                                        .filter(Objects::nonNull)
+                                        .filter(now::isBefore)
+                                        .max(Comparator.naturalOrder())
+                                        .orElse(null),
+                                state.policy().unconfirmed().containsKey(token.name())))
+                        .toList(),
+                state.policy().revokedKeys());
     }
 
     public static Outcome add(Draft draft, Command.AddToken add) {
         Checks.name("a token", add.name());
-        Checks.require(!add.roles().isEmpty(), "bad_value", "a token needs at least one role");
-        Map<String, Token> tokens = draft.state().policy().tokens();
+        Checks.require(
+                !add.roles().isEmpty() || !add.datasets().isEmpty(), "bad_value", "a token needs at least one role");
+        Checks.require(
+                add.datasets().size() <= MOST_DATASETS,
+                "bad_value",
+                "a token lists at most " + MOST_DATASETS + " datasets");
+        add.datasets().forEach(dataset -> Checks.name("a dataset", dataset));
+        Map<String, Token> tokens = draft.state().policy().everyToken();
         // Otherwise "Ana" could approve what "ana" started, and the audit log would seem to show one person.
         if (tokens.keySet().stream().anyMatch(add.name()::equalsIgnoreCase)) {
             throw ProblemException.refused(
@@ -63,15 +74,25 @@ public final class Tokens {
             throw ProblemException.refused(
                     "too_many_tokens", "there are already " + MOST_TOKENS + " tokens", "revoke one");
         }
-        List<Role> roles = add.roles().stream().distinct().sorted().toList();
-        put(draft, new Token(add.name(), roles, List.of(fresh(draft, add.hash()))));
+        List<String> datasets = add.datasets().stream().distinct().sorted().toList();
+        List<Role> roles = add.roles().stream()
+                .filter(role -> role != Role.APPLICATION || datasets.isEmpty())
+                .distinct()
+                .sorted()
+                .toList();
+        put(draft, new Token(add.name(), roles, List.of(fresh(draft, add.hash())), datasets));
+        Stream<String> limited =
+                datasets.isEmpty() ? Stream.empty() : Stream.of("application of " + String.join(", ", datasets));
         return Outcome.changed(
-                "token " + add.name() + " is " + roles.stream().map(Role::label).collect(Collectors.joining(" and ")),
+                "token " + add.name() + " is "
+                        + Stream.concat(roles.stream().map(Role::label), limited)
+                                .collect(Collectors.joining(" and ")),
                 Epoch.NONE);
     }
 
     public static Outcome rotate(Draft draft, Command.RotateToken rotate) {
-        Token token = draft.state().policy().tokens().get(rotate.name());
+        Policy policy = draft.state().policy();
+        Token token = policy.everyToken().get(rotate.name());
         if (token == null) {
             throw Checks.unknown("token", rotate.name());
         }
@@ -79,7 +100,9 @@ public final class Tokens {
                 !rotate.grace().isNegative() && rotate.grace().compareTo(LONGEST_GRACE) <= 0,
                 "bad_value",
                 "the grace must be between 0 and " + LONGEST_GRACE.toDays() + " days");
-        Instant end = draft.now().plus(rotate.grace());
+        // An unconfirmed secret may be a revoked one.
+        Duration grace = policy.unconfirmed().containsKey(token.name()) ? Duration.ZERO : rotate.grace();
+        Instant end = draft.now().plus(grace);
         List<Token.Secret> secrets = new ArrayList<>();
         for (Token.Secret old : token.secrets()) {
             Instant until = Collections.min(List.of(end, Objects.requireNonNullElse(old.until(), end)));
@@ -94,19 +117,18 @@ public final class Tokens {
                     "wait until one has ended, or end them all with --grace 0s");
         }
         secrets.add(fresh(draft, rotate.hash()));
-        put(draft, new Token(token.name(), token.roles(), List.copyOf(secrets)));
+        put(draft, token.with(List.copyOf(secrets)));
         return Outcome.changed(
                 "token " + token.name() + " has a new secret, and the old one "
-                        + (rotate.grace().isZero() ? "no longer works" : "works until " + FreezeGate.inWords(end)),
+                        + (grace.isZero() ? "no longer works" : "works until " + FreezeGate.inWords(end)),
                 Epoch.NONE);
     }
 
     /** A mistyped name is an error, because its owner would otherwise believe that the token is dead. */
     public static Outcome revoke(Draft draft, String name) {
         Policy policy = draft.state().policy();
-        Map<String, Token> tokens = new HashMap<>(policy.tokens());
-        if (tokens.remove(name) != null) {
-            draft.emit(new Event.PolicySet(policy.withTokens(tokens)));
+        if (policy.everyToken().containsKey(name)) {
+            draft.emit(new Event.PolicySet(policy.withToken(name, null)));
             return Outcome.changed("token " + name + " is revoked", Epoch.NONE);
         }
         if (!draft.state().audit().has(name, "revoke_token")) {
@@ -115,11 +137,21 @@ public final class Tokens {
         return Outcome.alreadySo("token " + name + " is already revoked", Epoch.NONE);
     }
 
+    public static Outcome revokeCertificate(Draft draft, String key) {
+        Checks.require(HASH.matcher(key).matches(), "bad_value", "the key is its SHA-256, in lower-case hex");
+        Policy policy = draft.state().policy();
+        if (policy.revokedKeys().contains(key)) {
+            return Outcome.alreadySo("the certificates of key " + key + " are already revoked", Epoch.NONE);
+        }
+        draft.emit(new Event.PolicySet(policy.withRevokedKey(key)));
+        return Outcome.changed("the certificates of key " + key + " are revoked", Epoch.NONE);
+    }
+
     private static Token.Secret fresh(Draft draft, String hash) {
         Checks.require(
                 HASH.matcher(hash).matches(), "bad_value", "the hash is the secret's SHA-256, in lower-case hex");
         Checks.require(
-                draft.state().policy().tokens().values().stream()
+                draft.state().policy().everyToken().values().stream()
                         .flatMap(token -> token.secrets().stream())
                         .noneMatch(secret -> secret.hash().equals(hash)),
                 "bad_value",
@@ -128,9 +160,6 @@ public final class Tokens {
     }
 
     private static void put(Draft draft, Token token) {
-        Policy policy = draft.state().policy();
-        Map<String, Token> tokens = new HashMap<>(policy.tokens());
-        tokens.put(token.name(), token);
-        draft.emit(new Event.PolicySet(policy.withTokens(tokens)));
+        draft.emit(new Event.PolicySet(draft.state().policy().withToken(token.name(), token)));
     }
 }

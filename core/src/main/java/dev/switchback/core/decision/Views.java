@@ -43,7 +43,9 @@ public final class Views {
                         .toList(),
                 state.search().indexes().values().stream()
                         .map(index -> orders(state, index))
-                        .toList());
+                        .toList(),
+                null,
+                state.policy().revokedKeys());
     }
 
     public static RoutingTable routing(State state) {
@@ -64,7 +66,7 @@ public final class Views {
                 indexes.put(
                         index.name(),
                         new IndexRoutes(
-                                agentsOf(state, dataset, dataset.shards().getFirst())));
+                                agentsOf(state, dataset, dataset.shards().getFirst()), dataset.name()));
             }
         }
         return new RoutingTable(
@@ -74,7 +76,8 @@ public final class Views {
                 indexes,
                 List.copyOf(state.policy().tokens().values()),
                 stores,
-                null);
+                null,
+                state.policy().revokedKeys());
     }
 
     public static Stream<Dataset> routed(State state) {

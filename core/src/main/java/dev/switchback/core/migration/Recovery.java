@@ -48,6 +48,9 @@ public final class Recovery {
         Map<String, Epoch> released = new TreeMap<>(saved.releasedEpochs());
         released.replaceAll((_, epoch) -> new Epoch(epoch.value() + LostEpochs.STRIDE));
         draft.emit(new Event.Recovered(LostEpochs.revisionOfRecovery(saved, now), released));
+        if (!saved.policy().tokens().isEmpty()) {
+            draft.emit(new Event.PolicySet(saved.policy().withNoTokenConfirmed()));
+        }
         for (Dataset dataset : saved.datasets().values()) {
             Map<Integer, Sighting> unseen = new TreeMap<>();
             dataset.shards()

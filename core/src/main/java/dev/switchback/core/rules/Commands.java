@@ -158,6 +158,7 @@ final class Commands {
             case Command.AddToken add -> Tokens.add(draft, add);
             case Command.RotateToken rotate -> Tokens.rotate(draft, rotate);
             case Command.RevokeToken revoke -> Tokens.revoke(draft, revoke.name());
+            case Command.RevokeCertificate revoke -> Tokens.revokeCertificate(draft, revoke.key());
             case Command.AddFreeze add -> Freezes.add(draft, add.window());
             case Command.LiftFreeze lift -> Freezes.lift(draft, lift.name());
             case Command.RetireRouter retire -> Roll.retire(draft, retire.router());
@@ -192,6 +193,7 @@ final class Commands {
             case Command.AddToken add -> new Label("add_token", add.name());
             case Command.RotateToken rotate -> new Label("rotate_token", rotate.name());
             case Command.RevokeToken revoke -> new Label("revoke_token", revoke.name());
+            case Command.RevokeCertificate revoke -> new Label("revoke_certificate", revoke.key());
             case Command.AddFreeze add -> new Label("add_freeze", add.window().name());
             case Command.LiftFreeze lift -> new Label("lift_freeze", lift.name());
             case Command.RetireRouter retire -> new Label("retire_router", retire.router());

@@ -2,6 +2,7 @@ package dev.switchback.lab.scenarios;
 
 import static dev.switchback.lab.scenarios.Scenario.CONTROLLERS;
 import static dev.switchback.lab.scenarios.Scenario.await;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,6 +22,7 @@ import dev.switchback.node.NodeTls;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.Trust;
 import dev.switchback.protocol.access.Token;
+import dev.switchback.protocol.data.ChannelFormat;
 import dev.switchback.protocol.data.DataRequest;
 import dev.switchback.protocol.operator.ClusterStatus;
 import dev.switchback.protocol.operator.CommandRequest;
@@ -29,10 +31,13 @@ import dev.switchback.protocol.operator.Members;
 import dev.switchback.protocol.operator.MigrationStatus;
 import dev.switchback.protocol.operator.PlanPreview;
 import dev.switchback.protocol.routing.RouterCall;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -92,7 +97,9 @@ class SecurityIT {
         as("ana", 0, "adopt", rig.file("dataset.yaml", Resources.example("quillmark/dataset.yaml")));
         assertThat(as("oz", 0, "doctor")).contains("1 of 1 are serving").doesNotContain("TLS with");
         eachRoleOpensOnlyItsOwnRoutes();
+        aTokenOpensOnlyItsDatasets();
         channelsOpenOverTls();
+        aRevokedCertificateOpensNothing();
         aFreezeHoldsAllButRollback();
         someoneElseApproves();
         secretsChangeAndOutliveTheControllers();
@@ -177,6 +184,67 @@ class SecurityIT {
         assertThat(as("bo", 1, "routers", "retire", "router-0")).contains("needs the role operator");
         assertThat(as("ana", 1, "tokens", "add", "friend", "--role", "approver"))
                 .contains("cluster's own token");
+    }
+
+    private void aTokenOpensOnlyItsDatasets() {
+        issue("pay", "add", "pay", "--role", "application", "--dataset", "orders,employees");
+        issue("till", "add", "till", "--role", "application", "--dataset", "orders");
+        await("the router has both tokens", () -> answer("router-0", RECORD, "till", null) != 401);
+        assertThat(answer("router-0", RECORD, "till", null)).isEqualTo(403);
+        assertThat(answer("router-0", RECORD, "pay", null)).isEqualTo(200);
+        assertThat(answer("router-0", "/v1/datasets/other/records/7", "pay", null))
+                .isEqualTo(403);
+        assertThat(as("vic", 0, "tokens")).contains("employees,orders");
+    }
+
+    private void aRevokedCertificateOpensNothing() throws IOException {
+        SecureFleet.makeCertificates(certificates, "leaked");
+        String leaked = certificates.resolve("leaked.pem").toString();
+        SSLContext thief = showing(certificates, "leaked");
+        assertThat(raftGreets(thief)).isTrue();
+        assertThat(as(
+                        "owner",
+                        3,
+                        "tokens",
+                        "revoke",
+                        "--certificate",
+                        certificates.resolve("127.0.0.1.pem").toString()))
+                .contains("certificate_in_use");
+        assertThat(as("ana", 1, "tokens", "revoke", "--certificate", leaked)).contains("cluster's own token");
+
+        try (Socket channel = askForAChannel(thief)) {
+            BufferedReader reply = new BufferedReader(new InputStreamReader(channel.getInputStream(), UTF_8));
+            assertThat(reply.readLine()).contains(" 101 ");
+
+            as("owner", 0, "tokens", "revoke", "--certificate", leaked);
+
+            assertThat(reply.lines().toList()).as("the agent ends the channel").contains("");
+        }
+        try (HttpClient again = HttpClient.newBuilder().sslContext(thief).build()) {
+            for (String node : List.of("agent-0", "router-0", CONTROLLERS[0])) {
+                HttpRequest request = HttpRequest.newBuilder(URI.create(fleet.url(node) + DataRequest.PATH))
+                        .build();
+                await(
+                        node + " hangs up",
+                        () -> again.sendAsync(request, HttpResponse.BodyHandlers.discarding())
+                                .handle((_, failure) -> failure != null)
+                                .join());
+            }
+        }
+        assertThat(raftGreets(showing(certificates, "leaked"))).isFalse();
+        assertThat(raftGreets(showing(certificates))).isTrue();
+    }
+
+    private Socket askForAChannel(SSLContext context) throws IOException {
+        URI agent = URI.create(fleet.url("agent-0"));
+        Socket socket = context.getSocketFactory().createSocket(agent.getHost(), agent.getPort());
+        socket.setSoTimeout((int) Scenario.PATIENCE.toMillis());
+        socket.getOutputStream()
+                .write(
+                        "GET %s HTTP/1.1\r\nHost: agent\r\nAuthorization: Bearer %s\r\nConnection: upgrade\r\nUpgrade: %s\r\n\r\n"
+                                .formatted(Channel.PATH, secrets.get("owner"), ChannelFormat.RECORDS.upgrade())
+                                .getBytes(UTF_8));
+        return socket;
     }
 
     private void aFreezeHoldsAllButRollback() {
@@ -351,7 +419,11 @@ class SecurityIT {
     }
 
     private SSLContext showing(Path folder) {
-        NodeTls tls = new NodeTls(folder.resolve("127.0.0.1.pem"), folder.resolve("127.0.0.1.key"), authority);
+        return showing(folder, "127.0.0.1");
+    }
+
+    private SSLContext showing(Path folder, String host) {
+        NodeTls tls = new NodeTls(folder.resolve(host + ".pem"), folder.resolve(host + ".key"), authority);
         return Trust.in(authority).context(new KeyManager[] {tls.keyManager()});
     }
 

@@ -14,6 +14,7 @@ import dev.switchback.protocol.spec.ServiceSpec;
 import dev.switchback.protocol.spec.StoreSpec;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Something that an operator asks for. Each is safe to repeat. */
@@ -40,6 +41,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Command.AddToken.class, name = "add_token"),
     @JsonSubTypes.Type(value = Command.RotateToken.class, name = "rotate_token"),
     @JsonSubTypes.Type(value = Command.RevokeToken.class, name = "revoke_token"),
+    @JsonSubTypes.Type(value = Command.RevokeCertificate.class, name = "revoke_certificate"),
     @JsonSubTypes.Type(value = Command.AddFreeze.class, name = "add_freeze"),
     @JsonSubTypes.Type(value = Command.LiftFreeze.class, name = "lift_freeze"),
     @JsonSubTypes.Type(value = Command.RetireRouter.class, name = "retire_router"),
@@ -141,13 +143,34 @@ public sealed interface Command {
 
     record RemoveService(String service) implements Command {}
 
-    /** {@code hash} is that of a secret which the sender has made, and keeps. */
-    record AddToken(String name, List<Role> roles, String hash) implements Command {}
+    /**
+     * A new named token.
+     *
+     * @param hash that of a secret which the sender has made, and keeps
+     * @param datasets if there are any, the token opens these alone, whatever its roles
+     */
+    record AddToken(
+            String name,
+            List<Role> roles,
+            String hash,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> datasets)
+            implements Command {
+        public AddToken {
+            datasets = Objects.requireNonNullElse(datasets, List.of());
+        }
+
+        public AddToken(String name, List<Role> roles, String hash) {
+            this(name, roles, hash, List.of());
+        }
+    }
 
     /** The token's earlier secrets work for {@code grace} at most. */
     record RotateToken(String name, String hash, Duration grace) implements Command {}
 
     record RevokeToken(String name) implements Command {}
+
+    /** For good. {@code key} is as {@link dev.switchback.protocol.access.CertificateKeys#nameOf} gives it. */
+    record RevokeCertificate(String key) implements Command {}
 
     record AddFreeze(Freeze window) implements Command {}
 

@@ -5,16 +5,22 @@ import dev.switchback.protocol.access.Token;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
- * The latest that a router has seen of each token, in any table. Recovered controllers may have forgotten a revocation, so it
+ * The latest that a router has seen of each token, in any table, and every certificate that it has seen revoked. Recovered controllers may have forgotten a revocation, so it
  * posts this before it takes up their first table. The reply is the current {@link RoutingTable}.
  */
-public record HeldTokens(Past past, List<Token> tokens) {
+public record HeldTokens(Past past, List<Token> tokens, List<String> revokedKeys) {
     public static final String PATH = "/v1/routers/tokens";
-    public static final HeldTokens NONE = new HeldTokens(new Past(Map.of(), null), List.of());
+    public static final HeldTokens NONE = new HeldTokens(new Past(Map.of(), null), List.of(), List.of());
+
+    public HeldTokens {
+        revokedKeys = Objects.requireNonNullElse(revokedKeys, List.of());
+    }
 
     /** A table from an old backup takes nothing away, since a better backup may be restored next. */
     public HeldTokens with(RoutingTable table) {
@@ -33,11 +39,18 @@ public record HeldTokens(Past past, List<Token> tokens) {
                 latest.compute(name, (same, earlier) -> inTable.get(name));
             }
         });
-        return new HeldTokens(new Past(changedAt, offered.recovered()), List.copyOf(latest.values()));
+        return new HeldTokens(
+                new Past(changedAt, offered.recovered()),
+                List.copyOf(latest.values()),
+                Stream.concat(revokedKeys.stream(), table.revokedKeys().stream())
+                        .distinct()
+                        .sorted()
+                        .toList());
     }
 
     public Optional<HeldTokens> toTellBefore(RoutingTable offered) {
         return Optional.of(this)
-                .filter(held -> !past.changedAt().isEmpty() && Past.isRecoveryBetween(past, offered.changes()));
+                .filter(held -> !(past.changedAt().isEmpty() && revokedKeys.isEmpty())
+                        && Past.isRecoveryBetween(past, offered.changes()));
     }
 }

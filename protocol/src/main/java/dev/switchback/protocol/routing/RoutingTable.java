@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param revision grows with each change, and is the same on every controller
  * @param stores those of the datasets' layouts, for the SQL port. An earlier release gives none.
  * @param changes an earlier release gives none
+ * @param revokedKeys of certificates
  */
 public record RoutingTable(
         long revision,
@@ -29,9 +30,11 @@ public record RoutingTable(
         Map<String, IndexRoutes> indexes,
         List<Token> tokens,
         Map<String, StoreSpec> stores,
-        @Nullable Past changes) {
+        @Nullable Past changes,
+        List<String> revokedKeys) {
     public RoutingTable {
         stores = Objects.requireNonNullElse(stores, Map.of());
+        revokedKeys = Objects.requireNonNullElse(revokedKeys, List.of());
     }
 
     public RoutingTable(
@@ -39,7 +42,18 @@ public record RoutingTable(
             Map<String, DatasetRoutes> datasets,
             Map<String, ServiceSpec> services,
             Map<String, IndexRoutes> indexes) {
-        this(revision, datasets, services, indexes, List.of(), Map.of(), null);
+        this(revision, datasets, services, indexes, List.of(), Map.of(), null, List.of());
+    }
+
+    public RoutingTable(
+            long revision,
+            Map<String, DatasetRoutes> datasets,
+            Map<String, ServiceSpec> services,
+            Map<String, IndexRoutes> indexes,
+            List<Token> tokens,
+            Map<String, StoreSpec> stores,
+            @Nullable Past changes) {
+        this(revision, datasets, services, indexes, tokens, stores, changes, List.of());
     }
 
     /** For sending and saving: a shard whose slices all have one route gives it once. */
@@ -65,22 +79,19 @@ public record RoutingTable(
     }
 
     public RoutingTable with(Map<String, DatasetRoutes> others) {
-        return new RoutingTable(revision, others, services, indexes, tokens, stores, changes);
+        return new RoutingTable(revision, others, services, indexes, tokens, stores, changes, revokedKeys);
     }
 
     public RoutingTable with(Past known) {
-        return new RoutingTable(revision, datasets, services, indexes, tokens, stores, known);
+        return new RoutingTable(revision, datasets, services, indexes, tokens, stores, known, revokedKeys);
     }
 
     public RoutingTable withOnlySecrets(Set<String> hashes) {
         List<Token> left = tokens.stream()
-                .map(token -> new Token(
-                        token.name(),
-                        token.roles(),
-                        token.secrets().stream()
-                                .filter(secret -> hashes.contains(secret.hash()))
-                                .toList()))
+                .map(token -> token.with(token.secrets().stream()
+                        .filter(secret -> hashes.contains(secret.hash()))
+                        .toList()))
                 .toList();
-        return new RoutingTable(revision, datasets, services, indexes, left, stores, changes);
+        return new RoutingTable(revision, datasets, services, indexes, left, stores, changes, revokedKeys);
     }
 }

@@ -1,0 +1,22 @@
+# Recovered controllers honoured revoked tokens until a router told them
+Status: fixed. Row: R2. Checks: none
+
+## How it showed
+Back the controllers up, revoke a token, and restore. The token gave commands until a router had called, and for good if every router's folder was lost too.
+
+## Cause
+[The earlier fix](restore-revives-tokens.md) let routers take tokens away. So a token worked until it was disproved.
+
+## Fix
+A recovery moves every token to `Policy.unconfirmed`. A router confirms one if it has seen a change of it that is no older than the backup's last, and only the secrets that both know.
+A rotation confirms it too, with no grace for the old secrets.
+
+They are kept in a map of their own, and not flagged, so that code which knows nothing of this finds no token. The routing table leaves them out, and their times too:
+a router that had noted a time with no token could never confirm that token at the next recovery. What agents pass on to a cut-off router still lists them, since that list only takes away,
+and the router would otherwise drop the very tokens that it is to confirm.
+
+## What is left
+A router that was stopped before the revocation, and starts first, confirms the token. It ends again when a router that knows better calls.
+
+## Test
+`TokensTest.aRevokedTokenStaysSoBeforeAnyRouterHasReachedRestoredControllers`, which was expected to fail before, and the two after it.
