@@ -276,7 +276,7 @@ class IndexesTest {
         world.rules.input(new Input.EnrolAgent("a", "http://a", List.of()));
         world.rules.input(new Input.EnrolAgent("b", "http://b", List.of("main-0")));
         assertThat(Views.routing(world.rules.state).indexes())
-                .containsEntry(INDEX, new IndexRoutes(List.of("http://b", "http://a")));
+                .containsEntry(INDEX, new IndexRoutes(List.of("http://b", "http://a"), Scenario.DATASET));
     }
 
     @Test
