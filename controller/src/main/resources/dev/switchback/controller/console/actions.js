@@ -7,11 +7,13 @@ import { anchored, gateOf, hasEnded, isBeingRebuilt } from './standing.js';
 
 const VERBS = ['pause', 'resume', 'throttle', 'verify', 'cutover', 'approve', 'rollback'];
 const SECOND_TRY_MILLIS = 5000;
+const LONGEST_P99_MILLIS = 3_600_000;
 
 let page = null;
 let asking = null;
 let result = null;
 let refusal = null;
+let unheard = null;
 let previews = 0;
 let runs = 0;
 let refresh;
@@ -23,6 +25,8 @@ export function follow(seen) {
   const { status } = detail;
   if (result && isOutdated(seen.audit)) tell(null);
   if (refusal) forgetRefusalOnceOutdated();
+  // The reason, and its advice to recover the controllers, no longer hold. That the command was not done still does.
+  if (unheard && seen.in_touch) tell(h('div', { class: 'outcome warn' }, `${unheard} was not done. The controllers answer again, so you can repeat it.`));
   byId('actions').hidden = hasEnded(status);
   byId('pause').hidden = status.paused || isBeingRebuilt(status);
   byId('throttle').hidden = isBeingRebuilt(status);
@@ -41,8 +45,17 @@ export function follow(seen) {
   if (byId('dialog').open && circumstances() !== asking.tried) preview();
 }
 
+/** The controller does not answer, so its last dry run says nothing about now. */
+export function distrust(reason) {
+  if (!byId('dialog').open) return;
+  previews++;
+  asking.tried = null;
+  byId('dialog-confirm').disabled = true;
+  fill('dialog-preview', h('div', { class: 'outcome bad' }, `It cannot be tried: ${reason}.`));
+}
+
 /** All that a dry run's answer may depend on. */
-const circumstances = () => JSON.stringify([page.detail.basis, page.detail.status.throttle, gateCodes(), anchored(page.sessions)]);
+const circumstances = () => JSON.stringify([page.in_touch, page.detail.basis, page.detail.status.throttle, gateCodes(), anchored(page.sessions)]);
 
 const gateCodes = () => page.detail.gates.map((gate) => [gate.verdict, gate.blockers.map((blocker) => blocker.code)]);
 
@@ -74,6 +87,8 @@ export function forgetResults() {
 
 export function wire(afterCommand) {
   refresh = afterCommand;
+  // By the second click of a double one, another button may have come under the pointer.
+  byId('actions').addEventListener('click', (event) => event.detail > 1 && event.stopPropagation(), { capture: true });
   for (const verb of ['pause', 'resume', 'rollback']) byId(verb).addEventListener('click', () => run(request(verb)));
   byId('verify').addEventListener('click', () => (page.detail.basis?.approved
     ? ask('verify', 'Verify', [h('p', { class: 'warn' }, `A new round ends the approval of ${page.detail.status.index?.migration ?? page.detail.status.name}.`)])
@@ -81,8 +96,8 @@ export function wire(afterCommand) {
   byId('throttle').addEventListener('click', () => {
     const { throttle } = page.detail.status;
     ask('throttle', 'Throttle', [
-      field('target_p99_millis', 'Write p99 to stay within, in ms (0 for none)', { value: throttle.target_p99_millis, step: 'any' }),
-      field('max_records_per_second', 'Most records a second (0 for no cap)', { value: throttle.max_records_per_second }),
+      field('target_p99_millis', 'Write p99 to stay within, in ms (0 for none)', { value: throttle.target_p99_millis, max: LONGEST_P99_MILLIS, step: 'any' }),
+      field('max_records_per_second', 'Most records a second (0 for no cap)', { value: throttle.max_records_per_second, max: Number.MAX_SAFE_INTEGER }),
     ], throttle);
   });
   byId('cutover').addEventListener('click', () =>
@@ -150,11 +165,12 @@ async function run(sent) {
   tell(described(outcome, false, `${migration} · `));
   result = outcome.reply && { since, ...outcome.reply };
   if (outcome.problem?.status === 409) refusal = { since: null, codes: (outcome.problem.blockers ?? []).map(({ code }) => code) };
+  if (outcome.problem?.status === 503) unheard = `${migration} · ${verb}`;
   refresh();
 }
 
 function tell(line) {
-  result = refusal = null;
+  result = refusal = unheard = null;
   fill('outcome', line);
 }
 

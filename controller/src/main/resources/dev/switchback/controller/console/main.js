@@ -1,6 +1,6 @@
 // Signs in, polls, and says so when what is on the page may no longer be true.
 
-import { follow, forgetResults, leave, wire } from './actions.js';
+import { distrust, follow, forgetResults, leave, wire } from './actions.js';
 import { forgetToken, hasToken, keepToken, overview } from './api.js';
 import { drawCluster, drawFrame } from './cluster.js';
 import { byId, h, panel } from './dom.js';
@@ -27,6 +27,7 @@ async function poll() {
   if (problem?.status === 403) return askForToken(problem.detail);
   timer = setTimeout(poll, POLL_MILLIS);
   if (problem) {
+    distrust(problem.detail);
     return warn(latest ? `Not updated since ${clock(latest.at)}: ${problem.detail}.` : `No status: ${problem.detail}.`);
   }
   latest = reply;

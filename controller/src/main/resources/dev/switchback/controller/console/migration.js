@@ -28,7 +28,7 @@ export function drawMigration(seen) {
   byId('working').hidden = detail.shards.length === 0;
   drawMap(detail);
   panel('chart', [seen.timeline, status.throttle.target_p99_millis, byId('chart').clientWidth], chart);
-  panel('gates', [detail.gates, codesOf(status.blockers), codesOf(attention)], gates);
+  panel('gates', [detail.gates, codesOf(status.blockers), codesOf(attention), rollbackWouldWait(detail), status.index?.migration], gates);
   const faultCodes = ['misfits', 'differences', ...codesOf(detail.shards.flatMap((shard) => shard.faults))];
   panel('faults', [status.name, status.blockers.filter((blocker) => faultCodes.includes(blocker.code))], faults);
   panel('routers', [status.routers, status.epoch, detail.lagging_routers], routers);
@@ -84,7 +84,7 @@ function goBack(detail) {
   if (!gate) return reply('idle', 'No migration is running, so there is nothing to undo.');
   if (gate.verdict === 'blocked') return reply('bad', 'Rollback would be refused:', { blockers: gate.blockers });
   const outage = detail.shards.flatMap(outages);
-  if (outage.length > 0 && (gate.verdict === 'open' || status.phase === 'rollback') && !onlyNewIndexIsOut(status, outage)) {
+  if (rollbackWouldWait(detail) && (gate.verdict === 'open' || status.phase === 'rollback')) {
     // An agent that cannot reach a move's old server does not look at the new one.
     const both = status.when_down && outage.some(({ code }) => code === 'store_unreachable') ? ['It needs both stores. Bring back each one that is down.'] : [];
     return reply('bad', 'A rollback would wait for this:', { blockers: outage, command: wayOut(status), notes: [...both, ...status.notes] });
@@ -104,6 +104,12 @@ function goBack(detail) {
     return reply('warn', 'Nothing is cut over. To end it without the detached store:', { command: `switchback rollback --all --detach ${status.name}`, notes: [unseen, ...status.notes] });
   }
   return reply('good', 'Nothing is cut over. To remove all that it added:', { command: `switchback rollback --all ${status.name}` });
+}
+
+/** The controllers take a rollback whatever is down, so its gate is open although it could not end. */
+function rollbackWouldWait({ status, shards }) {
+  const outage = shards.flatMap(outages);
+  return outage.length > 0 && !onlyNewIndexIsOut(status, outage);
 }
 
 /** An index's rollback needs only the old layout, and its gate speaks for that. */
@@ -146,13 +152,15 @@ function shadowReads({ reads, differences, old_layout: old, new_layout: next }) 
 }
 
 /** The advice of a later gate would be wrong for now, so only what stops the next step is spelt out, and once. */
-function gates([all, present, urgent]) {
+function gates([all, present, urgent, wouldWait, rebuild]) {
   const toExplain = new Set(present);
-  return all.length === 0 ? h('p', { class: 'muted' }, 'No migration is running.') : all.map((gate) => {
+  const none = rebuild ? `They are on the page of its migration, ${rebuild}.` : 'No migration is running.';
+  return all.length === 0 ? h('p', { class: 'muted' }, none) : all.map((gate) => {
     const codes = codesOf(gate.blockers);
     const explained = codes.filter((code) => toExplain.delete(code));
     const named = codes.filter((code) => !explained.includes(code));
-    const verdict = codes.some((code) => urgent.includes(code)) ? ['bad', 'blocked'] : VERDICTS[gate.verdict];
+    const waits = wouldWait && gate.command === 'rollback' && gate.verdict === 'open';
+    const verdict = codes.some((code) => urgent.includes(code)) ? ['bad', 'blocked'] : waits ? ['bad', 'would wait'] : VERDICTS[gate.verdict];
     return h('div', { class: 'gate', 'data-gate': gate.command },
       h('h3', {}, gate.command, pill(...verdict)),
       blockerList(gate.blockers.filter((blocker) => explained.includes(blocker.code))),

@@ -115,11 +115,13 @@ public final class Checks {
 
     public static void throttle(Throttle throttle) {
         require(
-                Double.isFinite(throttle.targetP99Millis())
-                        && throttle.targetP99Millis() >= 0
-                        && throttle.maxRecordsPerSecond() >= 0,
+                throttle.targetP99Millis() >= 0 && throttle.maxRecordsPerSecond() >= 0,
                 "bad_value",
                 "a throttle's limits must be 0 (none) or more");
+        require(
+                throttle.targetP99Millis() <= Duration.ofHours(1).toMillis(),
+                "bad_value",
+                "a throttle's p99 must be at most an hour; 0 turns it off");
     }
 
     public static void percent(double percent) {

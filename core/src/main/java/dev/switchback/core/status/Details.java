@@ -73,13 +73,18 @@ public final class Details {
         Optional<Subject> subject = migration.or(() -> state.search()
                 .named(name)
                 .map(index -> new IndexStatuses(state, index).ofIndex(now).subject()));
+        Optional<Subject> mapped = state.search()
+                .named(name)
+                .filter(_ -> migration.isEmpty())
+                .flatMap(index -> new IndexStatuses(state, index).layoutInFocus())
+                .or(() -> subject);
         List<Blocker> delays =
                 subject.map(each -> new Work(each, progress).delays()).orElse(List.of());
         return new MigrationDetail(
                 status,
                 attention(Stream.concat(delays.stream(), status.blockers().stream())),
                 migration.isPresent() ? gates(name, new Advice(state, now).outages(delays)) : List.of(),
-                subject.map(each -> shards(each, status.phase(), migration.isPresent()))
+                mapped.map(each -> shards(each, status.phase(), migration.isPresent()))
                         .orElse(List.of()),
                 subject.map(each -> lagging(each.dataset())).orElse(List.of()),
                 Bases.of(state, name).orElse(null));

@@ -128,13 +128,13 @@ final class IndexStatuses {
         List<Blocker> faults = new ArrayList<>();
         List<IndexOrders.Attached> unfinished = new ArrayList<>();
         for (IndexOrders.Attached work : IndexVerbs.complete(state, index)) {
-            Subject layout = Subject.of(state, index, work.layout().id());
+            Subject layout = subjectOf(work);
             String which =
                     index.staying().size() > 1 ? "layout " + work.layout().name() + " on " : "";
             Gates.faults(layout, _ -> true)
                     .forEach(fault ->
                             faults.add(new Blocker(fault.code(), which + fault.message(), fault.keys(), fault.next())));
-            if (layout.mirrors().anyMatch(mirror -> mirror.verifiedRound() < work.verifyRound())) {
+            if (isBeingVerified(work)) {
                 unfinished.add(work);
             }
         }
@@ -152,6 +152,29 @@ final class IndexStatuses {
                 Stream.concat(suspended.stream(), faults.stream()).toList(),
                 next.filter(_ -> suspended.isEmpty()).orElse(null),
                 index.migration() == null ? wayOut : ofMigration(now).wayOut());
+    }
+
+    /** The layout that the index's own figures and map are of. During a rebuild it has two, and its phase may be due to either. */
+    Optional<Subject> layoutInFocus() {
+        if (index.releasing() || index.own() == null) {
+            return Optional.empty();
+        }
+        List<IndexOrders.Attached> layouts = IndexVerbs.complete(state, index);
+        return Stream.concat(
+                        layouts.stream().filter(this::isBeingVerified).map(this::subjectOf),
+                        layouts.stream()
+                                .map(this::subjectOf)
+                                .filter(layout ->
+                                        !Gates.faults(layout, _ -> true).isEmpty()))
+                .findFirst();
+    }
+
+    private boolean isBeingVerified(IndexOrders.Attached work) {
+        return subjectOf(work).mirrors().anyMatch(mirror -> mirror.verifiedRound() < work.verifyRound());
+    }
+
+    private Subject subjectOf(IndexOrders.Attached work) {
+        return Subject.of(state, index, work.layout().id());
     }
 
     MigrationStatus.IndexSummary summary() {

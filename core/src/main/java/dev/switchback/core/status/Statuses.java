@@ -267,6 +267,10 @@ public final class Statuses {
                 : stall.map(Work.Stall::next).orElse(null);
         Gates.addOtherCodes(blockers, position.blockers());
         Route served = index.served();
+        Work shown = facts.layoutInFocus()
+                .filter(_ -> name.equals(index.name()))
+                .map(layout -> new Work(layout, progress))
+                .orElse(work);
         return new MigrationStatus(
                 name,
                 dataset.name(),
@@ -274,11 +278,11 @@ public final class Statuses {
                 dataset.epoch(),
                 busy,
                 position.paused(),
-                work.sum(ShardProgress::totalRecords),
-                work.sum(ShardProgress::copiedRecords),
-                work.verifiedRecords(),
-                work.recordsPerSecond(),
-                work.etaSeconds(),
+                shown.sum(ShardProgress::totalRecords),
+                shown.sum(ShardProgress::copiedRecords),
+                shown.verifiedRecords(),
+                shown.recordsPerSecond(),
+                shown.etaSeconds(),
                 1,
                 served != null && served.authority().equals(position.subject().layoutId()) ? 1 : 0,
                 state.routers().size(),

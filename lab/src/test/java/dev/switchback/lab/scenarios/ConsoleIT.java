@@ -50,11 +50,20 @@ class ConsoleIT extends QuillmarkScenario {
 
         browser.click("#pause");
         browser.awaitText("#title", "paused");
+        browser.awaitText("#outcome", "Committed");
         assertThat(status().paused()).isTrue();
+        browser.script("document.getElementById('resume').dispatchEvent(new MouseEvent('click', {detail: 2}))");
+        assertThat(browser.text("#outcome"))
+                .as("after the second click of a double one")
+                .doesNotContain("resume");
         browser.click("#throttle");
-        browser.type("[name=target_p99_millis]", "-1");
-        browser.awaitCount("#dialog-preview p.bad", 1);
+        for (String outOfRange : List.of("-1", "1e300")) {
+            browser.type("[name=target_p99_millis]", outOfRange);
+            assertThat(browser.count("#dialog-preview p.bad")).isOne();
+        }
         browser.type("[name=target_p99_millis]", "200.5");
+        browser.type("[name=max_records_per_second]", "1e30");
+        assertThat(browser.count("#dialog-preview p.bad")).isOne();
         browser.type("[name=max_records_per_second]", "0");
         browser.click("#dialog-confirm");
         browser.awaitText("#figures", "p99 200.5 ms");
@@ -227,6 +236,30 @@ class ConsoleIT extends QuillmarkScenario {
         awaitRestAt(Phase.VERIFIED);
         send("owner", new Command.RevokeToken(migration));
         browser.awaitText("#sign-in-error", "refused");
+    }
+
+    @Test
+    void whatTheControllersSaidDoesNotOutlastTheirLossOrTheirReturn() {
+        start("--wait");
+        browser.signIn(FleetToken.of(cluster.fleet()));
+        browser.click("#cutover");
+        browser.awaitCount("#dialog-preview .good", 1);
+
+        cluster.freeze("controller-0");
+        browser.awaitText("#dialog-preview", "It cannot be tried");
+        assertThat(browser.count("#dialog-confirm:disabled")).isOne();
+        cluster.thaw("controller-0");
+        browser.awaitCount("#dialog-preview .good", 1);
+        browser.click("#dialog-cancel");
+
+        cluster.kill("controller-1", "controller-2");
+        browser.awaitText("#stale", "controller-0 follows no leader");
+        browser.click("#pause");
+        browser.awaitCount("#outcome .bad", 1);
+        cluster.restartWhatIsDown();
+        browser.awaitText("#outcome", "pause was not done");
+        assertThat(browser.text("#outcome")).doesNotContain("recover");
+        assertThat(awaitRestAt(Phase.VERIFIED).paused()).isFalse();
     }
 
     private void cutOver(String percent, String preview) {

@@ -20,6 +20,8 @@ class MoveConsoleIT extends MoveScenario {
             cluster.kill(victim.server);
             browser.awaitText(".answer.bad", "A rollback would wait");
             assertThat(browser.text("#answers")).doesNotContain("Roll back hands all traffic");
+            assertThat(browser.text("#answers, [data-gate=rollback] .pill"))
+                    .doesNotMatch("(?s).*A rollback would wait.*\\nopen");
             if (victim == Side.NEW) {
                 browser.awaitText(".answer:last-child", "switchback rollback --detach " + migration);
                 assertThat(status().next()).contains("rollback --detach");

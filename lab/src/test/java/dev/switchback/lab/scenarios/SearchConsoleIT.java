@@ -3,6 +3,7 @@ package dev.switchback.lab.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.lab.load.FleetToken;
+import dev.switchback.protocol.operator.MigrationStatus;
 import dev.switchback.protocol.operator.MigrationStatus.Phase;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
@@ -33,6 +34,7 @@ class SearchConsoleIT extends SearchScenario {
         visit(browser, INDEX, "serving");
         browser.awaitText("#answers", "switchback status " + migration);
         browser.awaitText("#audit", "cutover\t" + migration);
+        assertThat(browser.text("#gates")).contains(migration);
         visit(browser, migration, "window");
         browser.click("#rollback");
         awaitRestAt(Phase.VERIFIED);
@@ -76,6 +78,20 @@ class SearchConsoleIT extends SearchScenario {
 
         visit(browser, migration, "window");
         browser.awaitText("#audit", "by its index");
+
+        openSearch.call("PUT", "/" + concreteIndex(migration) + "/_doc/999999", "{\"name\": \"Eve\"}");
+        run("throttle", "--max-rate", "1");
+        run("resume");
+        await("the index's figures are those of the layout whose round goes on", () -> {
+            MigrationStatus index = operator.status(INDEX);
+            assertThat(index.phase()).isEqualTo(Phase.VERIFY);
+            return index.verifiedRecords() > 0 && index.verifiedRecords() < index.totalRecords();
+        });
+        visit(browser, INDEX, "verify");
+        assertThat(browser.text("#title")).doesNotContain("99%");
+        run("throttle", "--max-rate", "unlimited");
+        browser.awaitText("#answers", "differences");
+        browser.awaitCount(".shard.troubled", 1);
         browser.expectNoComplaints();
     }
 
