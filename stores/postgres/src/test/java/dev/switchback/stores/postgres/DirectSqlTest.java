@@ -26,6 +26,7 @@ class DirectSqlTest {
     private static final String SCHEMA = """
             CREATE TABLE people (id integer PRIMARY KEY, n integer NOT NULL DEFAULT 0);
             INSERT INTO people VALUES (1), (2), (3)""";
+    private static final Epoch READMIT = new Epoch(1000);
     private static final JsonNode PEOPLE = Json.MAPPER.readTree("{\"people\": [\"id\"]}");
 
     @Test
@@ -67,36 +68,68 @@ class DirectSqlTest {
         try (MoveRig move = new MoveRig(SCHEMA, PEOPLE).start().fill();
                 Connection repeatable = move.old.connectApplication();
                 ExecutorService threads = Executors.newSingleThreadExecutor()) {
-            move.stopAgent();
-            Fences old = move.side(true).fences();
-            Epoch epoch = new Epoch(1000);
-            Standing closed = old.beginReadmit(
-                    epoch,
-                    move.old
-                            .texts("SELECT token FROM switchback_" + Fixtures.DATASET + ".boot")
-                            .getFirst(),
-                    Rig.PATIENT);
+            Standing closed = beginReadmit(move);
 
             assertFails(
                     () -> Database.execute(
                             repeatable, "BEGIN ISOLATION LEVEL REPEATABLE READ; DELETE FROM people WHERE id = 2"),
                     "40001");
-            Future<?> write = threads.submit(() -> {
-                move.old.write("UPDATE people SET n = 1 WHERE id = 1");
-                return null;
-            });
-            while (!write.isDone()
-                    && move.old
-                            .texts(
-                                    "SELECT 1 FROM pg_locks WHERE locktype = 'advisory' AND database = (SELECT oid FROM pg_database WHERE datname = current_database())")
-                            .isEmpty()) {
-                Thread.sleep(5);
-            }
-            old.endReadmit(epoch, closed);
-            old.open(Collections.nCopies(16, epoch), Fences.Occasion.READMIT, Rig.PATIENT);
+            Future<?> write = waitingWrite(move, threads);
+            Fences old = move.side(true).fences();
+            old.endReadmit(READMIT, closed);
+            old.open(Collections.nCopies(16, READMIT), Fences.Occasion.READMIT, Rig.PATIENT);
 
             write.get();
         }
+    }
+
+    @Test
+    void butItGivesWayToAReadmitThatNeedsItsLocks() throws Exception {
+        try (MoveRig move = new MoveRig(SCHEMA, PEOPLE).start().fill();
+                ExecutorService threads = Executors.newSingleThreadExecutor()) {
+            beginReadmit(move);
+
+            Future<?> beforeTheFloor = waitingWrite(move, threads);
+            assertThat(move.side(true).tombstones().raiseFloor(100)).isTrue();
+            assertThatThrownBy(beforeTheFloor::get).cause().hasFieldOrPropertyWithValue("SQLState", "40001");
+
+            Future<?> beforeItsRow = waitingWrite(move, threads);
+            move.old.alter("BEGIN; SET LOCAL application_name = switchback; SELECT FROM people FOR UPDATE; COMMIT");
+            assertThatThrownBy(beforeItsRow::get).cause().hasFieldOrPropertyWithValue("SQLState", "40001");
+        }
+    }
+
+    @Test
+    void whereItIsRefusedItWaitsForNoReadmit() throws SQLException {
+        try (MoveRig move = new MoveRig(SCHEMA, PEOPLE).refusingDirectSql().start()) {
+            beginReadmit(move);
+
+            assertThatThrownBy(() -> move.old.write("UPDATE people SET n = 1")).hasMessageContaining("one copy");
+        }
+    }
+
+    private static Standing beginReadmit(MoveRig move) throws SQLException {
+        move.stopAgent();
+        String run = move.old
+                .texts("SELECT token FROM switchback_" + Fixtures.DATASET + ".boot")
+                .getFirst();
+        return move.side(true).fences().beginReadmit(READMIT, run, Rig.PATIENT);
+    }
+
+    /** Returns once the write has come to the closed fence. */
+    private static Future<?> waitingWrite(MoveRig move, ExecutorService threads) throws Exception {
+        Future<?> write = threads.submit(() -> {
+            try (Connection writer = move.old.connectApplication()) {
+                Database.execute(writer, "UPDATE people SET n = 1 WHERE id = 1");
+            }
+            return null;
+        });
+        while (!write.isDone() && move.old.texts("""
+                        SELECT 1 FROM pg_locks WHERE locktype = 'advisory'
+                          AND database = (SELECT oid FROM pg_database WHERE datname = current_database())""").isEmpty()) {
+            Thread.sleep(5);
+        }
+        return write;
     }
 
     @Test

@@ -90,7 +90,21 @@ END $switchback$;
 -- Until when SQL waits for a readmit that has closed this store while it served, in seconds since 1970.
 CREATE SEQUENCE ${code}.reopens_by;
 
--- The other store's return must not fail this one's writers. Says whether it has waited.
+-- Whether an agent waits for one of this session's locks, or for a session that does. The server sees no deadlock in a sleep.
+CREATE FUNCTION ${code}.holds_up_an_agent() RETURNS boolean LANGUAGE plpgsql AS $switchback$
+BEGIN
+  PERFORM pg_stat_clear_snapshot();
+  RETURN pg_backend_pid() IN (
+    WITH RECURSIVE awaited(pid) AS (
+      SELECT pid FROM pg_stat_activity
+      WHERE application_name = 'switchback' AND datname = current_database() AND (wait_event_type = 'Lock' OR state IS NULL)
+      UNION
+      SELECT unnest(pg_blocking_pids(pid)) FROM awaited)
+    TABLE awaited);
+END $switchback$;
+
+-- The other store's return must not fail this one's writers. But they hold the fence lock and their rows, so they give way
+-- if the readmit needs those. Says whether it has waited.
 CREATE FUNCTION ${code}.outwait_readmit(_slices integer[]) RETURNS boolean LANGUAGE plpgsql AS $switchback$
 DECLARE
   _waited boolean := false;
@@ -98,8 +112,10 @@ BEGIN
   WHILE extract(epoch FROM clock_timestamp()) < (SELECT last_value FROM ${code}.reopens_by) AND EXISTS (
     SELECT FROM ${code}.valid_fences f JOIN ${move}.links l USING (link) WHERE slice = ANY (_slices) AND NOT authority AND epoch = readmit)
   LOOP
-    -- Its snapshot would never show the store open.
-    IF current_setting('transaction_isolation') NOT LIKE 'read%committed' THEN
+    -- A writer that the open store would refuse has nothing to wait for.
+    PERFORM ${code}.admit_writer(ARRAY(SELECT f FROM ${move}.fences f WHERE slice = ANY (_slices))) WHERE NOT _waited AND NOT ${code}.is_port();
+    -- An earlier snapshot would never show the store open.
+    IF current_setting('transaction_isolation') NOT LIKE 'read%committed' OR ${code}.holds_up_an_agent() THEN
       RAISE serialization_failure USING MESSAGE = 'switchback: a readmit is under way', HINT = 'Retry the transaction.';
     END IF;
     PERFORM pg_sleep(0.01);

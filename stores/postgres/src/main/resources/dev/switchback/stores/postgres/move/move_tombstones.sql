@@ -3,7 +3,8 @@
 -- name: functions
 CREATE FUNCTION ${code}.raise_floor(_floor bigint) RETURNS boolean LANGUAGE plpgsql AS $switchback$
 BEGIN
-  PERFORM ${code}.lock_writers(20);
+  -- Where every slice is closed, the wait holds nobody up, and the writers that sleep there need a moment to give way.
+  PERFORM ${code}.lock_writers(CASE WHEN EXISTS (SELECT FROM ${code}.valid_fences WHERE authority) THEN 20 ELSE 2000 END);
   PERFORM setval(${floorName}, greatest(_floor, ${floor}));
   RETURN true;
 EXCEPTION WHEN lock_not_available THEN
