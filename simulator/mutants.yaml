@@ -212,15 +212,10 @@
   file: agent/move/LinkSteps.java
   text: 'reconciler.send(old);'
   replacement: ''
-- name: catch-up-first
+- name: catch-up-backlog
   rule: A catch-up sends what the new store missed
   file: agent/move/CatchUp.java
   text: 'reconciler.send(old);'
-  replacement: ''
-- name: catch-up-second
-  rule: A catch-up sends what was written during its first pass
-  file: agent/move/CatchUp.java
-  text: 'reconciler.send(old, epoch);'
   replacement: ''
 - name: suspension-fenced
   rule: No write is acknowledged with one copy until the old store has recorded the suspension

@@ -49,7 +49,6 @@ Each is expected to fail, in `LastCopyLostTest` unless another class is named.
 | `aDirectWriteOutlastsTheOldDisk` | PostgreSQL replies as it commits, and runs no code of ours between. A trigger that sent the row first would show a write that may still roll back. So such writes are refused by default, and `allow` is the choice of one copy. |
 | `aDirectWriteOnADiskFromBeforeTheMoveStands`, `soDoesOneInADatabaseThatIsPutBack` | The disk is byte for byte one that rightly took that write, and direct SQL asks no other machine. Two acknowledged writes then claim one record, so one must give way. It is saved and named. |
 | `aRestoreOfBothStoresIsNoticed` | Both disks and the log are those of a history with two plain restarts and no write. Only a third record of each write could tell, and the controllers are not on the data path. |
-| `aWriteBeforeTheCatchUpHasTwoCopies` | The test uses a suspension, which is what `start` makes of a detach. Writes could wait for the catch-up, but that reads every version, so `start` would stop the application. Sending them ahead of it would let a restore bring a write back without those that it was made from. |
 | `soDoesOneBeforeADetach` | A detach never waits, and must work with the new store dead. |
 | `aLoadIntoAClosedNewStoreReachesTheOldOne` | After the close the old store serves and may have written the same record, so only an operator can choose. `verify` lists it. A check constraint could refuse such a load where a trigger cannot, but misses a `DELETE`, and adding it would lock out readers at the close. That was not built. |
 | `WayBackTest.whereBothLayoutsWereLoadedARollbackShowsBothLoads` | With the triggers off, no row's earlier value is kept. Layouts that hold 1 and 5 may have had either. A row's `xmin` does not tell which was loaded, since a dump or a mirrored write of another column changes it too. |

@@ -9,7 +9,7 @@ inline drop(p) {
   (intent[e].kind == HANDOFF -> intent[e].step == CLOSED && intent[e].to == NEW \
                               : intent[e].kind == READMIT && intent[e].step == DRAINED - 1)
 
-#define IN_A_PASS(e) (intent[e].kind == SUSPEND && (intent[e].step == CAUGHT || intent[e].step == RESUMED))
+#define IN_A_PASS(e) (intent[e].kind == SUSPEND && intent[e].step == RESUMED)
 
 /* The stamp is read in the same transaction as the record. */
 inline take(p, what, sender) {
@@ -144,8 +144,8 @@ inline resolve() {
    (intent[st[s].readmit].kind == SUSPEND -> s == OLD && intent[st[s].readmit].step >= CAUGHT && TO_BE_SENT(st[s].readmit) \
                                           : intent[st[s].readmit].step >= DRAINED))
 
-/* The second pass of a catch-up lists only what was written during the first. */
-#define TO_BE_SENT(e) (LISTED(OLD) && (intent[e].step != RESUMED || EPOCH_OF(st[OLD].version) >= (e)))
+/* The mutant is an earlier release's agent, which takes the backlog for sent once the old store posts again. */
+#define TO_BE_SENT(e) (LISTED(OLD) && (!BROKEN(NO_BACKLOG) || EPOCH_OF(st[OLD].version) >= (e)))
 
 /* A suspension's first step is in the old store, and its fences are yet to rise. */
 #define EXCUSED (VALID(OLD) && (BROKEN(ACK_BEFORE_FENCE) -> lastSuspension : st[OLD].readmit) > EPOCH(OLD))

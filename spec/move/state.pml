@@ -77,13 +77,12 @@ typedef Intent {
 #define READY       7
 #define SAW_DECLINE 8
 
-/* The steps of a suspension. A pass that sends the new store what it lacks follows CAUGHT, and another RESUMED. */
+/* The steps of a suspension. The pass that sends the new store what it lacks follows RESUMED. */
 #define FENCED      1
 #define CAUGHT      2
-#define SENT        3
-#define RESUMED     4
-#define SENT_AGAIN  5
-#define NEW_WHOLE   6
+#define RESUMED     3
+#define SENT        4
+#define NEW_WHOLE   5
 
 Intent intent[INTENTS + 2];
 inline advance(which_intent, next) {

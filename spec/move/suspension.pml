@@ -30,22 +30,21 @@ inline beginCatchUp(e) {
 /* A pass that lists the record ends when that lands. */
 inline seeNothingToSend(e) {
   if
-  :: IN_A_PASS(e) && RECONCILING(OLD, e) &&
-     (!TO_BE_SENT(e) || (intent[e].step == CAUGHT -> BROKEN(NO_FIRST_PASS) : BROKEN(NO_SECOND_PASS))) -> intent[e].step++
+  :: IN_A_PASS(e) && RECONCILING(OLD, e) && (!TO_BE_SENT(e) || BROKEN(NO_PASS)) -> intent[e].step++
   :: else
   fi
 }
 
 inline resume(e) {
   if
-  :: REACHED(e, SENT) && VALID(OLD) ->
+  :: REACHED(e, CAUGHT) && VALID(OLD) ->
      if :: st[OLD].reconciling && (EPOCH(OLD) == e || BROKEN(RESUMES_ANY_EPOCH)) -> st[OLD].alone = 0 :: else fi;
      advance(e, RESUMED)
   :: else
   fi
 }
 
-inline endAtNew(e) { if :: REACHED(e, SENT_AGAIN) && VALID(NEW) -> endReadmit(NEW, e); advance(e, NEW_WHOLE) :: else fi }
+inline endAtNew(e) { if :: REACHED(e, SENT) && VALID(NEW) -> endReadmit(NEW, e); advance(e, NEW_WHOLE) :: else fi }
 
 inline endAtOld(e) {
   if
@@ -62,8 +61,8 @@ proctype Suspender(byte me) {
   :: d_step { IS(me, SUSPEND) && EPOCH(OLD) <= me -> suspend(me) }
   :: d_step { IS(me, SUSPEND) && REACHED(me, FENCED) -> beginCatchUp(me) }
   :: d_step { IN_A_PASS(me) -> seeNothingToSend(me) }
-  :: d_step { IS(me, SUSPEND) && REACHED(me, SENT) -> resume(me) }
-  :: d_step { IS(me, SUSPEND) && REACHED(me, SENT_AGAIN) -> endAtNew(me) }
+  :: d_step { IS(me, SUSPEND) && REACHED(me, CAUGHT) -> resume(me) }
+  :: d_step { IS(me, SUSPEND) && REACHED(me, SENT) -> endAtNew(me) }
   :: d_step { IS(me, SUSPEND) && REACHED(me, NEW_WHOLE) -> endAtOld(me) }
   od
 }

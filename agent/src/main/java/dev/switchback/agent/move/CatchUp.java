@@ -15,8 +15,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Carries out a link's suspension: the old store goes on alone and, once the orders name a run of the new store, sends it
- * what it lacks and takes it back as its mirror. The old store is open throughout. Like {@link LinkSteps} it may stop or
+ * Carries out a link's suspension: the old store goes on alone and, once the orders name a run of the new store, takes it
+ * back as its mirror and sends it what it lacks. The old store is open throughout. Like {@link LinkSteps} it may stop or
  * be repeated at any point, and what it remembers only saves time.
  */
 final class CatchUp {
@@ -26,6 +26,7 @@ final class CatchUp {
     private final ReattachBackoff reattachBackoff =
             new ReattachBackoff(Duration.ZERO, Duration.ofSeconds(2), System::nanoTime);
     private volatile Epoch fencedAt = Epoch.NONE;
+    private volatile Epoch readiedAt = Epoch.NONE;
     private volatile Epoch sentAt = Epoch.NONE;
 
     CatchUp(Ends ends) {
@@ -81,29 +82,39 @@ final class CatchUp {
             throws InterruptedException {
         Reconciler reconciler = new Reconciler(ends, epoch);
         if (ofOld.alone()) {
-            if (!sentAt.equals(epoch)) {
+            if (!readiedAt.equals(epoch)) {
                 next.fences().forgetVerdict(epoch);
                 LinkSweep.levelFloors(ends);
                 if (detach != null) {
                     // The controllers trust this run, so it has every acknowledged write.
                     new Arbiter(ends, epoch).dropAbandoned(detach, true);
                 }
-                reconciler.recallDeletes();
-                reconciler.send(old);
-                reconciler.passOnHorizon(old);
+                if (old.fences().admitsEarlierAgents()) {
+                    // One of those that finds the old store posting takes the backlog for sent.
+                    sendBacklog(reconciler);
+                }
                 ends.both().forEach(end -> end.side().warmCourier());
-                sentAt = epoch;
+                readiedAt = epoch;
             }
+            // From here on each write has two copies, however long the backlog takes.
             old.fences().resume(epoch, attempt.insisting());
         }
         if (ofNew.reconciling()) {
-            // Each write since has been posted, so this pass misses none that the one before it did.
-            reconciler.send(old, epoch);
+            if (!sentAt.equals(epoch)) {
+                sendBacklog(reconciler);
+                sentAt = epoch;
+            }
             reconciler.storeHeldBack(detach != null);
         }
         Standing ended = next.fences().endReadmit(epoch, ofOld);
         old.fences().endReadmit(epoch, ended);
         reattachBackoff.noteAttached();
+    }
+
+    private void sendBacklog(Reconciler reconciler) {
+        reconciler.recallDeletes();
+        reconciler.send(old);
+        reconciler.passOnHorizon(old);
     }
 
     private static boolean isAt(Standing standing, Epoch epoch) {

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends each store of a link the records that it lacks, while both are reconciling at one epoch. */
 final class Reconciler {
-    private static final int MISFITS_AT_ONCE = 500;
+    /** A misfit takes long to reject, and in a catch-up the writers wait behind it. */
+    private static final int MISFITS_AT_ONCE = 100;
 
     private final Ends ends;
     private final Epoch epoch;
@@ -152,11 +153,6 @@ final class Reconciler {
                     null);
         }
         send(ends.next(), suspects.recordsAt(ends.next()), ends.old().versions()::unknownAmong);
-    }
-
-    /** The same for all of its versions of this epoch and later ones. */
-    void send(End from, Epoch since) {
-        send(from, suspects.writtenAt(from, since), ends.other(from).versions()::behindOn);
     }
 
     /** Once the other end has all that this one has, it must also know what was forgotten, or a later restore would bring it back. */

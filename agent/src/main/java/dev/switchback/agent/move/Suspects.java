@@ -61,7 +61,7 @@ final class Suspects {
                         : Epoch.NONE.next());
     }
 
-    Iterable<Parcel> writtenAt(End end, Epoch since) {
+    private Iterable<Parcel> writtenAt(End end, Epoch since) {
         return () ->
                 pages(from -> end.versions().listVersions(epoch, since, from)).iterator();
     }

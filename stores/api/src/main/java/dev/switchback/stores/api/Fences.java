@@ -72,6 +72,11 @@ public interface Fences {
     /** Has the old store, which was suspended at this epoch, post its writes again. */
     Standing resume(Epoch epoch, LockAttempt attempt);
 
+    /** Whether the store still has an earlier release's functions, so that an agent of that release may take the next step. */
+    default boolean admitsEarlierAgents() {
+        return false;
+    }
+
     /** Has the new store, which is reconciling at this epoch, be verified again from the start. */
     Standing forgetVerdict(Epoch epoch);
 

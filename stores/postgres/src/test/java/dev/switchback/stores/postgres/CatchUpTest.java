@@ -3,12 +3,16 @@ package dev.switchback.stores.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.Json;
+import dev.switchback.protocol.data.Operation.Kind;
 import dev.switchback.protocol.spec.Placement;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.move.PostgresSide;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,6 +56,31 @@ class CatchUpTest {
             rig.old.write(TRADE);
 
             assertInStep(rig.catchUp());
+        }
+    }
+
+    @Test
+    void aWriteHasTwoCopiesBeforeTheBacklogOfADetachHasLanded() throws Exception {
+        try (MoveRig rig = new MoveRig(SEATS, TABLES).start().fill().detach();
+                ExecutorService controller = Executors.newSingleThreadExecutor()) {
+            Database next = rig.next.getFirst();
+            rig.old.write("UPDATE seats SET place = -1 WHERE id = 1");
+            rig.beginAttachingAgain();
+            Future<?> caughtUp;
+            try (Connection holder = next.connectOwner()) {
+                Database.execute(holder, "BEGIN; SELECT FROM seats WHERE id = 1 FOR SHARE");
+                caughtUp = controller.submit(rig::catchUp);
+                while (!caughtUp.isDone()
+                        && rig.side(true).fences().read().orElseThrow().alone()) {
+                    Thread.sleep(5);
+                }
+
+                Rig.served(rig.send(Kind.PATCH, "2", "{\"place\": -2}"));
+
+                assertThat(next.texts(ROWS + " LIMIT 2")).containsExactly("(1,1)", "(2,-2)");
+            }
+            caughtUp.get();
+            assertInStep(rig);
         }
     }
 

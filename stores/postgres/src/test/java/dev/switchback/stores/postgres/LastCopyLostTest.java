@@ -46,16 +46,6 @@ class LastCopyLostTest {
 
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
-    void aWriteBeforeTheCatchUpHasTwoCopies() throws SQLException {
-        rig.start().fill().suspend();
-
-        Rig.served(rig.send(Kind.PATCH, "1", "{\"tries\": 7}"));
-
-        assertThat(rig.next.getFirst().texts(FIRST)).containsExactly("7");
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void aDirectWriteOutlastsTheOldDisk() throws SQLException {
         Database.Backup backup = rig.backUp(rig.start().fill().old);
         rig.stopAgent();

@@ -8,6 +8,7 @@ import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.codegen.capture.AttachedPartitions;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.CodeVersion;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.shard.DatasetShard;
 import dev.switchback.stores.postgres.shard.LateRules;
@@ -149,6 +150,13 @@ public final class PostgresFences implements Fences {
     @Override
     public Standing resume(Epoch epoch, LockAttempt attempt) {
         return step(at(epoch).with("waitMs", millis(attempt)), "resume");
+    }
+
+    @Override
+    public boolean admitsEarlierAgents() {
+        try (Session session = datasetShard.server().brief()) {
+            return CodeVersion.read(session, datasetShard.names()).isOfEarlierRelease();
+        }
     }
 
     @Override
