@@ -12,10 +12,23 @@ Wherever a move makes a key from a type that is not known to print exactly, it c
 
 Matching by text would have carried the row, but as the other value, which the application's own lookup would then miss.
 
-**Left open:** such a value outside the key arrives as its text reads, as it does through `pg_dump`.
-
 ## Cost
 One more call for each key of an enum, array, range or extension's type. `plan` reads those tables once, but for enums.
 
 ## Test
 `WholeDatabaseTest.aKeyThatDoesNotReadBackIsRefusedWheneverItComes`.
+
+## Later: the same outside the key
+It was L18 of 0.6's known issues. A `tsquery` or a `seg` in any other column arrived as its text reads, and verification agreed, since it compares text too.
+
+`textless.sql` takes a column for doubtful if it holds, at any depth, `tsquery` or an extension's type that is not on a short list of those known to print exactly. Such a value is compared with its text read back:
+by its bytes first, and only then by its type's equality, since a `tsquery` that operators have built may lie otherwise in memory than an equal one that was parsed. A type with other bytes and no equality is refused.
+
+| When | Who compares |
+|---|---|
+| `plan`, `start`, `amend` | One scan of each doubtful column |
+| A write in either store | A row trigger, on those tables alone |
+| Each round of verification, and a rollback that carries a load | The scan again, in the store that serves. That covers a write between `start`'s scan and its triggers, and a load with our triggers off. |
+
+Refusing the type outright, as for `regclass`, would have been one line, but would bar every saved search. Putting the test into the query that reads a record, as for a key, would have stalled the link where it should fail the writer.
+A table with no doubtful column pays nothing on a write. The cost for the others was not timed. `TextlessValuesTest` has the cases.

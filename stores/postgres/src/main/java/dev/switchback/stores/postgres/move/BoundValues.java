@@ -1,8 +1,10 @@
 package dev.switchback.stores.postgres.move;
 
+import dev.switchback.protocol.ProblemException;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Mapping;
 import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.codegen.capture.TextlessValues;
 import dev.switchback.stores.postgres.codegen.drift.Changes;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Refusals;
@@ -65,6 +67,13 @@ public record BoundValues(Session session) {
                     "see that no record refers to one by its number");
             old.tables().forEach(table -> refuseNumbersOfLargeObjects(table, refusals));
         }
+        try {
+            TextlessValues.requireNone(session, old.tableNames());
+        } catch (ProblemException refused) {
+            // The session can ask nothing more.
+            refused.problem().blockers().forEach(each -> refusals.add(each.code(), each.message(), each.next()));
+            refusals.throwIfAny();
+        }
     }
 
     /** For an amendment. */
@@ -75,11 +84,14 @@ public record BoundValues(Session session) {
                         !bound.place() && changed.contains(new Changes.Column(bound.table(), null, bound.column())))
                 .forEach(bound -> refusals.add(CODE, bound.harm(), bound.wayOn()));
         refusals.throwIfAny();
+        TextlessValues.requireNone(session, changed.stream().map(Changes.Column::relation).distinct().toList());
     }
 
     private List<Bound> in(List<String> tables) {
         Object names = tables.toArray(String[]::new);
-        return session.records(new SqlTemplate().render("move/bound_values#columns"), Bound.class, names);
+        SqlTemplate template = new SqlTemplate().with("tables", "?::text[]");
+        return session.records(
+                template.with("holds", template.render("move/bound_values#holds")).render("move/bound_values#columns"), Bound.class, names);
     }
 
     private void refuseNumbersOfLargeObjects(MappedTable table, Refusals refusals) {

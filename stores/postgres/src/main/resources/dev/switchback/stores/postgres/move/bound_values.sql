@@ -1,17 +1,20 @@
 -- Values that mean something only in the database that they were written in.
 
--- name: columns
--- Each column of the tables with each such type that it holds, at any depth of domains, arrays, ranges and composites.
--- xml counts inside a composite, which travels as its output, and that leaves out a declaration.
+-- name: holds
+-- Each column of the tables with each type that it holds, at any depth of domains, arrays, ranges and composites.
 WITH RECURSIVE holds(relation, name, type, in_composite) AS (
   SELECT attrelid, attname, atttypid, false FROM pg_attribute
-  WHERE attrelid IN (SELECT to_regclass(name) FROM unnest(?::text[]) name) AND attnum > 0 AND NOT attisdropped
+  WHERE attrelid IN (SELECT to_regclass(name) FROM unnest(${tables}) name) AND attnum > 0 AND NOT attisdropped
   UNION
   SELECT relation, name, part, in_composite OR t.typrelid <> 0 FROM holds JOIN pg_type t ON t.oid = type,
     LATERAL (VALUES (t.typbasetype), (t.typelem)
              UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0 AND NOT attisdropped
              UNION ALL SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)) parts(part)
   WHERE part <> 0)
+
+-- name: columns
+-- xml counts inside a composite, which travels as its output, and that leaves out a declaration.
+${holds}
 SELECT DISTINCT format('%s.%I', c.relnamespace::regnamespace, c.relname) AS table, name AS column, typname AS type,
        typname !~ '^(oid|reg.*|aclitem|xml)$' AS place
 FROM holds JOIN pg_type t ON t.oid = type JOIN pg_class c ON c.oid = relation

@@ -38,7 +38,7 @@ public final class TriggerCode {
 
     public String functions(RecordCode records) {
         List<String> parts = new ArrayList<>(
-                List.of(template.render("catalog/subscriptions#functions"), new Conditions(blueprint).functions()));
+                List.of(template.render("catalog/subscriptions#functions"), new Conditions(blueprint).functions(), TextlessValues.functions(blueprint)));
         if (blueprint.move() == null) {
             parts.add(template.render("codegen/capture/unfenced#table"));
             parts.add(template.with("unadmitted", template.render("codegen/capture/unfenced#unadmitted"))
@@ -106,6 +106,7 @@ public final class TriggerCode {
             }
         }
         all.add(new FillCode(blueprint).trigger());
+        all.add(TextlessValues.triggers(blueprint));
         for (MappedTable table : blueprint.newTables()) {
             all.add(noTruncate(table));
             // A trigger with transition tables costs each copied row even when it does not fire, so those come after
