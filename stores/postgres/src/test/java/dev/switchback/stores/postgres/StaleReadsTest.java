@@ -62,6 +62,54 @@ class StaleReadsTest {
         }
     }
 
+    @Test
+    void aWriteThatMayRunOneIsRefusedFromItsFirstMoment() throws SQLException {
+        try (Rig rig = new Rig(schema("unrelated", "PERFORM FROM staff"), Json.MAPPER.readTree("{\"staff\": [\"id\"]}")).adopt()) {
+            rig.database.alter("""
+                    INSERT INTO years VALUES (1), (2), (3); INSERT INTO terms SELECT year, year FROM years;
+                    INSERT INTO staff VALUES (1, 'a', '{1,2,3}'); CREATE FUNCTION help() RETURNS void LANGUAGE sql AS '';
+                    CREATE FUNCTION ask() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'""");
+            rig.migrate(plan("REFERENCES terms ON DELETE CASCADE", "'same'")).look();
+
+            rig.database.alter("CREATE TRIGGER late AFTER DELETE ON terms FOR EACH ROW EXECUTE FUNCTION look()");
+            assertRefused(rig, "DELETE FROM years WHERE year = 1");
+            rig.database.write("UPDATE staff SET name = 'b'");
+            Blocker fault = rig.mirror().faults().getFirst();
+            assertRefused(rig, "DELETE FROM years WHERE year = 1");
+            rig.database.alter(fault.next().substring(fault.next().indexOf("COMMENT ON")));
+            rig.look();
+            rig.database.write("DELETE FROM years WHERE year = 1");
+
+            rig.database.alter("DROP TRIGGER late ON terms; CREATE TRIGGER late AFTER DELETE ON terms FOR EACH ROW EXECUTE FUNCTION ask()");
+            rig.database.write("DELETE FROM years WHERE year = 2");
+
+            rig.database.alter("CREATE OR REPLACE FUNCTION ask() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM public.help(); RETURN NULL; END'");
+            assertRefused(rig, "DELETE FROM years WHERE year = 3");
+            assertThat(rig.mirror().faults()).isEmpty();
+            rig.database.alter("CREATE OR REPLACE FUNCTION help() RETURNS void LANGUAGE sql AS 'SELECT FROM public.staff; SELECT NULL::void'");
+            rig.look();
+            assertRefused(rig, "DELETE FROM years WHERE year = 3");
+            assertThat(rig.rollBack().database.texts("SELECT terms FROM staff")).containsExactly("{3}");
+        }
+    }
+
+    @Test
+    void soIsARoutedOne() throws SQLException {
+        try (Rig rig = new Rig(schema("unrelated", "PERFORM FROM periods"), Json.MAPPER.readTree("{\"staff\": [\"id\"]}")).adopt()) {
+            rig.database.alter("INSERT INTO staff VALUES (1, 'a', '{1}')");
+            rig.expand(plan("", "r.name")).copy().verify().look();
+
+            rig.database.alter("CREATE TRIGGER late AFTER UPDATE ON staff FOR EACH ROW EXECUTE FUNCTION look()");
+
+            assertThatThrownBy(() -> rig.patch("1", "{\"name\": \"b\"}")).hasMessageContaining("trigger late on public.staff");
+            assertRefused(rig, "UPDATE staff SET name = 'b'");
+        }
+    }
+
+    private static void assertRefused(Rig rig, String write) {
+        assertThatThrownBy(() -> rig.database.write(write)).hasMessageContainingAll("trigger late on", "is behind");
+    }
+
     private static String schema(String table, String body) {
         return """
             CREATE TABLE years (year int PRIMARY KEY);

@@ -14,9 +14,8 @@ import java.util.stream.Stream;
  * @param reached those, and whatever they name at any depth
  */
 public record TriggerText(Attachment trigger, List<Definition> own, Set<Definition> reached) {
-    private static final String[] RUNNING_TEXT = {
-        "execute", "query_to_xml", "ts_stat", "ts_rewrite", "dblink", "dblink_exec", "crosstab"
-    };
+    public static final List<String> RUNNING_TEXT =
+            List.of("execute", "query_to_xml", "ts_stat", "ts_rewrite", "dblink", "dblink_exec", "crosstab");
     private static final Pattern KNOWN_LANGUAGE = Pattern.compile("(?m)^ LANGUAGE (sql|plpgsql|c|internal)$");
 
     /** Its own table is among its needs if it has a condition, which reads only the row. */
@@ -50,7 +49,7 @@ public record TriggerText(Attachment trigger, List<Definition> own, Set<Definiti
 
     /** Those words count only outside strings, since messages have them too. */
     private static boolean runsText(Phrase phrase) {
-        return phrase.placesOf(RUNNING_TEXT).findAny().isPresent()
+        return phrase.placesOf(RUNNING_TEXT.toArray(String[]::new)).findAny().isPresent()
                 || phrase.placesOf("do").anyMatch(place -> !phrase.at(place + 1).is("nothing", "update"));
     }
 

@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres.shard;
 
 import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.Json;
 import dev.switchback.stores.postgres.catalog.Attachment;
 import dev.switchback.stores.postgres.catalog.Declaration;
 import dev.switchback.stores.postgres.catalog.Definitions;
@@ -14,42 +15,84 @@ import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** No trigger may read a layout that is behind until its statement ends. */
 public record StaleReads(Session session, List<Lag> lags) {
+    private static final String TEMPLATES = "codegen/mirror/lags#";
 
-    /** Of the triggers as they are now. One on a table outside the dataset changes none of the dataset's facts. */
+    private record Finding(Attachment trigger, Blocker blocker) {}
+
+    private record Mark(String relation, String name, String mark) {}
+
+    /** A row of the table of that name in lags.sql. */
+    private record Tied(String relation, Set<String> stale, Set<String> passed, Set<String> failed) {}
+
+    /**
+     * Of the triggers as they are now, and the shard then refuses the writes that may run those. One on a table outside the dataset
+     * changes none of the dataset's facts.
+     */
     static List<Blocker> faults(Session session, Names names) {
         List<Lag> lags = Lags.kept(session, names);
         if (lags.isEmpty()) {
             return List.of();
         }
-        List<Blocker> found = new StaleReads(session.begin(""), lags).undeclared();
+        StaleReads reads = new StaleReads(session.begin(""), lags);
+        // The functions of 0.6 refuse no write.
+        List<Finding> found = session.hasRelation(names.code() + ".tied") ? reads.noteUndeclared(names) : reads.undeclared();
         session.commit("");
-        return found;
+        return found.stream().map(Finding::blocker).toList();
     }
 
     public void requireNone() {
-        Refusals.throwIfAny(undeclared());
+        Refusals.throwIfAny(undeclared().stream().map(Finding::blocker).toList());
     }
 
-    private List<Blocker> undeclared() {
+    /** The marks are read first, so that a trigger which comes meanwhile has none. */
+    private List<Finding> noteUndeclared(Names names) {
+        Map<String, Tied> tied = new TreeMap<>();
+        for (Lag lag : lags) {
+            for (String table : session.texts(names.template().render(TEMPLATES + "with_partitions"), (Object) tiedTo(lag).toArray(String[]::new))) {
+                tied.computeIfAbsent(table, _ -> new Tied(table, new TreeSet<>(), new TreeSet<>(), new TreeSet<>()))
+                        .stale()
+                        .addAll(lag.stale());
+            }
+        }
+        List<Mark> marks = session.records(
+                names.template().render(TEMPLATES + "marks"), Mark.class, (Object) tied.keySet().toArray(String[]::new));
+        List<Finding> found = undeclared();
+        for (Mark mark : marks) {
+            Tied table = Objects.requireNonNull(tied.get(mark.relation()));
+            boolean fails = found.stream()
+                    .map(Finding::trigger)
+                    .anyMatch(trigger -> trigger.name().equals(mark.name()) && trigger.relation().equals(mark.relation()));
+            (fails ? table.failed() : table.passed()).add(mark.mark());
+        }
+        session.texts(names.template().render(TEMPLATES + "note"), Json.text(tied.values()));
+        return found;
+    }
+
+    private List<String> tiedTo(Lag lag) {
+        return session.texts(
+                new SqlTemplate().render("plan/safeguards#tied_by_actions"),
+                lag.written(),
+                lag.tables().toArray(String[]::new));
+    }
+
+    private List<Finding> undeclared() {
         if (lags.isEmpty()) {
             return List.of();
         }
         Definitions definitions = new Definitions(session, List.of(), List.of());
-        List<Blocker> found = new ArrayList<>();
+        List<Finding> found = new ArrayList<>();
         Set<String> asked = new HashSet<>();
         for (Lag lag : lags) {
             Set<String> names = Set.copyOf(lag.stale());
-            session
-                    .texts(
-                            new SqlTemplate().render("plan/safeguards#tied_by_actions"),
-                            lag.written(),
-                            lag.tables().toArray(String[]::new))
-                    .stream()
+            tiedTo(lag).stream()
                     .flatMap(table -> definitions.attachments(table).stream())
                     .filter(each -> each.kind() == Attachment.Kind.TRIGGER)
                     .map(trigger -> TriggerText.of(definitions, trigger))
@@ -58,16 +101,19 @@ public record StaleReads(Session session, List<Lag> lags) {
                             || text.tablesAndViews()
                                     .anyMatch(each -> !each.type().equals("table") || each.partitionOf() != null))
                     .filter(text -> asked.add(text.trigger().label()))
-                    .forEach(text -> text.lacking("needs no mirrored value")
-                            .ifPresent(declaration -> found.add(Blocker.of(
-                                    Declaration.CODE,
-                                    "the " + text.trigger().label() + " may read "
-                                            + String.join(", ", new TreeSet<>(names))
-                                            + ", which is behind until the statement ends, after " + lag.cause(),
-                                    "have it read the table that is written or, if it needs no such value, declare so"
-                                            + " where it is made: " + declaration.statement()))));
+                    .forEach(text -> text.lacking(Lags.DECLARATION)
+                            .ifPresent(declaration -> found.add(new Finding(text.trigger(), blocker(text, lag, declaration)))));
         }
         definitions.restoreSearchPath();
         return found;
+    }
+
+    private static Blocker blocker(TriggerText text, Lag lag, Declaration declaration) {
+        return Blocker.of(
+                Declaration.CODE,
+                "the " + text.trigger().label() + " may read " + String.join(", ", new TreeSet<>(lag.stale()))
+                        + ", which is behind until the statement ends, after " + lag.cause(),
+                "have it read the table that is written or, if it needs no such value, declare so where it is made: "
+                        + declaration.statement());
     }
 }

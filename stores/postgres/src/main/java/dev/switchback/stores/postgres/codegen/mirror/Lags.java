@@ -7,6 +7,7 @@ import dev.switchback.stores.postgres.catalog.Phrase;
 import dev.switchback.stores.postgres.catalog.QueryDescriber;
 import dev.switchback.stores.postgres.catalog.SqlText;
 import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.catalog.TriggerText;
 import dev.switchback.stores.postgres.codegen.blueprint.Blueprint;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Names;
@@ -25,6 +26,9 @@ import java.util.stream.Stream;
  * @param real the old layout, where the blueprint may have its copies
  */
 public record Lags(Session session, Mapping real, Blueprint blueprint) {
+    /** What a trigger's owner may say of it. */
+    public static final String DECLARATION = "needs no mirrored value";
+
     private static final Pattern ACTION = Pattern.compile(" ON (DELETE|UPDATE) (CASCADE|SET NULL|SET DEFAULT)");
 
     /**
@@ -38,18 +42,18 @@ public record Lags(Session session, Mapping real, Blueprint blueprint) {
         return Stream.concat(ofActions(), ofCopies()).toList();
     }
 
-    /** Keeps them with the functions, since a look has no blueprint. */
+    /** Fills in lags.sql. */
     public String function() {
-        List<Lag> lags = blueprint.migration() == null ? List.of() : all();
-        return lags.isEmpty()
-                ? ""
-                : blueprint
-                        .template()
-                        .with(
-                                "lags",
-                                Sql.textArray(lags.stream().map(Json::text).toList()))
-                        .fill(
-                                "CREATE FUNCTION ${code}.lags() RETURNS text[] LANGUAGE sql IMMUTABLE AS $switchback$ SELECT ${lags} $switchback$;");
+        if (blueprint.migration() == null) {
+            return "";
+        }
+        List<Lag> lags = all();
+        return blueprint
+                .template()
+                .with("lags", Sql.textArray(lags.stream().map(Json::text).toList()))
+                .with("runningText", Sql.textArray(TriggerText.RUNNING_TEXT))
+                .with("declared", Sql.literal(DECLARATION))
+                .render("codegen/mirror/lags#" + (lags.isEmpty() ? "without" : "functions"));
     }
 
     public static List<Lag> kept(Session session, Names names) {

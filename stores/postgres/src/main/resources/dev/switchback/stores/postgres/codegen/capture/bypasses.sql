@@ -135,6 +135,9 @@ DECLARE
   _keys ${code}.key[];
   _is_outer boolean;
 BEGIN
+  IF ${code}.has_lags() THEN
+    PERFORM ${code}.require_vetted_triggers();
+  END IF;
   IF ${code}.is_bypassed() THEN
     _is_outer := pg_trigger_depth() = 1 OR concat(current_setting(${underWay}, true)) = '';
     IF _is_outer THEN
@@ -157,6 +160,9 @@ END $switchback$;
   END IF;
 
 -- name: after_request
+  IF ${code}.has_lags() THEN
+    _ignored := ${code}.require_vetted_triggers();
+  END IF;
   IF ${wasBypassed} THEN
     _ignored := ${code}.end_vetting(_bypass::refcursor);
   END IF;
