@@ -3,7 +3,9 @@ package dev.switchback.stores.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.switchback.protocol.Json;
 import dev.switchback.protocol.Version;
+import dev.switchback.protocol.data.Operation;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.sql.SQLException;
 import java.util.List;
@@ -34,7 +36,7 @@ class LiveRestoreTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"TRUNCATE", "DELETE FROM"})
+    @ValueSource(strings = {"TRUNCATE", "DELETE FROM", "ALTER TABLE switchback_things.fences DISABLE TRIGGER USER; TRUNCATE"})
     void aRestoreOfTheDataAloneServesNothingUntilItIsReadmitted(String emptying) throws SQLException {
         try (Rig rig = Rig.ofCase(SPLIT).adopt()) {
             List<String> ours = List.of("boot", "fences", "state", "versions");
@@ -54,5 +56,31 @@ class LiveRestoreTest {
                             .epoch())
                     .isGreaterThan(lost.epoch());
         }
+    }
+
+    @Test
+    void oneWithEveryTriggerOffIsNoticedAndGetsItsWritesBackFromTheOtherStore() throws SQLException {
+        try (MoveRig rig = new MoveRig(
+                "CREATE TABLE jobs (id integer PRIMARY KEY, tries integer); INSERT INTO jobs VALUES (1, 0)",
+                Json.MAPPER.readTree("{\"jobs\": [\"id\"]}"))) {
+            rig.start().fill().awaitMark().stopAgent();
+            rig.old.alterAsSuperuser("CREATE SCHEMA dump;" + forEachTable("CREATE TABLE dump.%2$I AS TABLE %1$s"));
+            Rig.served(rig.startAgent().awaitRoutes().send(Operation.Kind.PATCH, "1", "{\"tries\": 7}"));
+            rig.stopAgent();
+
+            rig.old.alterAsSuperuser(forEachTable("ALTER TABLE %s DISABLE TRIGGER ALL")
+                    + forEachTable("DELETE FROM %1$s; INSERT INTO %1$s OVERRIDING SYSTEM VALUE TABLE dump.%2$I")
+                    + forEachTable("ALTER TABLE %s ENABLE TRIGGER ALL"));
+
+            assertThatThrownBy(() -> rig.old.write("SET lock_timeout = 100; UPDATE jobs SET tries = 1")).isInstanceOf(SQLException.class);
+            assertThat(rig.startAgent().readmit().awaitRoutes().old.texts("SELECT tries FROM jobs")).containsExactly("7");
+        }
+    }
+
+    /** The format takes the table, and a name for its copy. */
+    private static String forEachTable(String format) {
+        return """
+                DO $$ BEGIN EXECUTE (SELECT string_agg(format(%s, oid::regclass, 't' || oid), ';') FROM pg_class
+                                     WHERE relkind = 'r' AND relnamespace::regnamespace::text ~ '^(public|switchback)'); END $$;""".formatted(Sql.literal(format));
     }
 }

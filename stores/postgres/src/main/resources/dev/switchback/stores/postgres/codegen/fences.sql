@@ -6,31 +6,51 @@ CREATE VIEW ${code}.triggers AS
   FROM ${state}.state s, unnest(s.tables) t(name), pg_trigger g
   WHERE g.tgrelid = to_regclass(t.name) AND g.tgname ~ 'switchback_(?!newcomer_)';
 
--- A dump, or a copy of the database, carries the row of boot, and may be restored while the server runs. So is_at_home says in which
--- table and database that row counts. It is a function, because a dump restores those before any row, and no snapshot hides one.
--- An older snapshot may still show the row that came with the dump, which is why _left is named.
-CREATE FUNCTION ${code}.make_home(_left text) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $switchback$
-DECLARE
-  _boot oid := (${stateName} || '.boot')::regclass;
-BEGIN
-  EXECUTE format('CREATE OR REPLACE FUNCTION %s.is_at_home(token pg_catalog.text) RETURNS boolean LANGUAGE sql STABLE AS %L', ${stateName}, format(
-    'SELECT %L::pg_catalog.regclass::pg_catalog.oid OPERATOR(pg_catalog.=) %s::pg_catalog.oid AND token OPERATOR(pg_catalog.<>) %L'
-    ' AND pg_catalog.starts_with(pg_catalog.pg_relation_filepath(%1$L), %4$L)',
-    ${stateName} || '.boot', _boot, _left, rtrim(pg_relation_filepath(_boot), '0123456789')));
-END $switchback$;
-SELECT ${code}.make_home('') WHERE to_regproc(${stateName} || '.is_at_home') IS NULL;
-
 -- A restore of the data alone keeps the table of boot. But it must first empty the fences, which nothing else does.
 CREATE OR REPLACE FUNCTION ${state}.leave_home() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $switchback$
 BEGIN
   EXECUTE format('CREATE OR REPLACE FUNCTION %I.is_at_home(token pg_catalog.text) RETURNS boolean LANGUAGE sql STABLE AS %L', TG_TABLE_SCHEMA, 'SELECT false');
   RETURN NULL;
 END $switchback$;
-DO $switchback$ BEGIN
-  IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = (${stateName} || '.fences')::regclass AND tgname = 'emptied') THEN
-    REVOKE ALL ON FUNCTION ${state}.leave_home FROM PUBLIC;
-    CREATE TRIGGER emptied AFTER DELETE OR TRUNCATE ON ${state}.fences EXECUTE FUNCTION ${state}.leave_home();
+REVOKE ALL ON FUNCTION ${state}.leave_home FROM PUBLIC;
+
+-- Or else it turns that trigger off, which writes the trigger's row. Volatile for the sake of a new snapshot. Where there can be none, only a look tells.
+CREATE OR REPLACE FUNCTION ${state}.is_watched_now(_fences regclass, _armed_by text) RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $switchback$
+BEGIN
+  RETURN current_setting('transaction_isolation') NOT LIKE 'read%committed'
+    OR EXISTS (SELECT FROM pg_trigger WHERE (tgrelid, tgname) = (_fences, 'emptied') AND xmin::text = _armed_by);
+END $switchback$;
+
+-- IMMUTABLE has the planner put the table in the call's place, so a plan asks once, and is made again when the table's triggers change.
+CREATE OR REPLACE FUNCTION ${state}.if_watched(_fences regclass, _armed_by pg_catalog.text) RETURNS regclass LANGUAGE plpgsql IMMUTABLE AS $switchback$
+BEGIN
+  RETURN CASE WHEN ${state}.is_watched_now(_fences, _armed_by) THEN _fences END;
+END $switchback$;
+
+-- A dump, or a copy of the database, carries the row of boot, and may be restored while the server runs. So is_at_home says in which
+-- table and database that row counts. It is a function, because a dump restores those before any row, and no snapshot hides one.
+-- An older snapshot may still show the row that came with the dump, which is why _left is named.
+CREATE FUNCTION ${code}.make_home(_left text) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $switchback$
+DECLARE
+  _boot oid := (${stateName} || '.boot')::regclass;
+  _fences oid := (${stateName} || '.fences')::regclass;
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_trigger WHERE (tgrelid, tgname, tgenabled) = (_fences, 'emptied', 'A')) THEN
+    CREATE OR REPLACE TRIGGER emptied AFTER DELETE OR TRUNCATE ON ${state}.fences EXECUTE FUNCTION ${state}.leave_home();
     ALTER TABLE ${state}.fences ENABLE ALWAYS TRIGGER emptied;
+  END IF;
+  EXECUTE format('CREATE OR REPLACE FUNCTION %s.is_at_home(token pg_catalog.text) RETURNS boolean LANGUAGE sql STABLE AS %L', ${stateName}, format(
+    'SELECT %L::pg_catalog.regclass::pg_catalog.oid OPERATOR(pg_catalog.=) %s::pg_catalog.oid AND token OPERATOR(pg_catalog.<>) %L'
+    ' AND pg_catalog.starts_with(pg_catalog.pg_relation_filepath(%s.if_watched(%L, %L)), %L) IS TRUE',
+    ${stateName} || '.boot', _boot, _left, ${stateName}, ${stateName} || '.fences',
+    (SELECT xmin FROM pg_trigger WHERE (tgrelid, tgname) = (_fences, 'emptied')), rtrim(pg_relation_filepath(_fences), '0123456789')));
+END $switchback$;
+DO $switchback$ BEGIN
+  IF to_regproc(${stateName} || '.is_at_home') IS NULL THEN
+    PERFORM ${code}.make_home('');
+  -- That of 0.6 does not ask about the trigger.
+  ELSIF ${state}.is_at_home('none') AND (SELECT prosrc NOT LIKE '%if\_watched(%' FROM pg_proc WHERE oid = to_regproc(${stateName} || '.is_at_home')) THEN
+    PERFORM ${code}.make_home('');
   END IF;
 END $switchback$;
 
