@@ -36,7 +36,9 @@ class LiveRestoreTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"TRUNCATE", "DELETE FROM", "ALTER TABLE switchback_things.fences DISABLE TRIGGER USER; TRUNCATE"})
+    @ValueSource(
+            strings = {"TRUNCATE", "DELETE FROM", "ALTER TABLE switchback_things.fences DISABLE TRIGGER USER; TRUNCATE"
+            })
     void aRestoreOfTheDataAloneServesNothingUntilItIsReadmitted(String emptying) throws SQLException {
         try (Rig rig = Rig.ofCase(SPLIT).adopt()) {
             List<String> ours = List.of("boot", "fences", "state", "versions");
@@ -72,8 +74,10 @@ class LiveRestoreTest {
                     + forEachTable("DELETE FROM %1$s; INSERT INTO %1$s OVERRIDING SYSTEM VALUE TABLE dump.%2$I")
                     + forEachTable("ALTER TABLE %s ENABLE TRIGGER ALL"));
 
-            assertThatThrownBy(() -> rig.old.write("SET lock_timeout = 100; UPDATE jobs SET tries = 1")).isInstanceOf(SQLException.class);
-            assertThat(rig.startAgent().readmit().awaitRoutes().old.texts("SELECT tries FROM jobs")).containsExactly("7");
+            assertThatThrownBy(() -> rig.old.write("SET lock_timeout = 100; UPDATE jobs SET tries = 1"))
+                    .isInstanceOf(SQLException.class);
+            assertThat(rig.startAgent().readmit().awaitRoutes().old.texts("SELECT tries FROM jobs"))
+                    .containsExactly("7");
         }
     }
 

@@ -64,7 +64,8 @@ class StaleReadsTest {
 
     @Test
     void aWriteThatMayRunOneIsRefusedFromItsFirstMoment() throws SQLException {
-        try (Rig rig = new Rig(schema("unrelated", "PERFORM FROM staff"), Json.MAPPER.readTree("{\"staff\": [\"id\"]}")).adopt()) {
+        try (Rig rig = new Rig(schema("unrelated", "PERFORM FROM staff"), Json.MAPPER.readTree("{\"staff\": [\"id\"]}"))
+                .adopt()) {
             rig.database.alter("""
                     INSERT INTO years VALUES (1), (2), (3); INSERT INTO terms SELECT year, year FROM years;
                     INSERT INTO staff VALUES (1, 'a', '{1,2,3}'); CREATE FUNCTION help() RETURNS void LANGUAGE sql AS '';
@@ -80,13 +81,16 @@ class StaleReadsTest {
             rig.look();
             rig.database.write("DELETE FROM years WHERE year = 1");
 
-            rig.database.alter("DROP TRIGGER late ON terms; CREATE TRIGGER late AFTER DELETE ON terms FOR EACH ROW EXECUTE FUNCTION ask()");
+            rig.database.alter(
+                    "DROP TRIGGER late ON terms; CREATE TRIGGER late AFTER DELETE ON terms FOR EACH ROW EXECUTE FUNCTION ask()");
             rig.database.write("DELETE FROM years WHERE year = 2");
 
-            rig.database.alter("CREATE OR REPLACE FUNCTION ask() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM public.help(); RETURN NULL; END'");
+            rig.database.alter(
+                    "CREATE OR REPLACE FUNCTION ask() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM public.help(); RETURN NULL; END'");
             assertRefused(rig, "DELETE FROM years WHERE year = 3");
             assertThat(rig.mirror().faults()).isEmpty();
-            rig.database.alter("CREATE OR REPLACE FUNCTION help() RETURNS void LANGUAGE sql AS 'SELECT FROM public.staff; SELECT NULL::void'");
+            rig.database.alter(
+                    "CREATE OR REPLACE FUNCTION help() RETURNS void LANGUAGE sql AS 'SELECT FROM public.staff; SELECT NULL::void'");
             rig.look();
             assertRefused(rig, "DELETE FROM years WHERE year = 3");
             assertThat(rig.rollBack().database.texts("SELECT terms FROM staff")).containsExactly("{3}");
@@ -95,13 +99,16 @@ class StaleReadsTest {
 
     @Test
     void soIsARoutedOne() throws SQLException {
-        try (Rig rig = new Rig(schema("unrelated", "PERFORM FROM periods"), Json.MAPPER.readTree("{\"staff\": [\"id\"]}")).adopt()) {
+        try (Rig rig = new Rig(
+                        schema("unrelated", "PERFORM FROM periods"), Json.MAPPER.readTree("{\"staff\": [\"id\"]}"))
+                .adopt()) {
             rig.database.alter("INSERT INTO staff VALUES (1, 'a', '{1}')");
             rig.expand(plan("", "r.name")).copy().verify().look();
 
             rig.database.alter("CREATE TRIGGER late AFTER UPDATE ON staff FOR EACH ROW EXECUTE FUNCTION look()");
 
-            assertThatThrownBy(() -> rig.patch("1", "{\"name\": \"b\"}")).hasMessageContaining("trigger late on public.staff");
+            assertThatThrownBy(() -> rig.patch("1", "{\"name\": \"b\"}"))
+                    .hasMessageContaining("trigger late on public.staff");
             assertRefused(rig, "UPDATE staff SET name = 'b'");
         }
     }

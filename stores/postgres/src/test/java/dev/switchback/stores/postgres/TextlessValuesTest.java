@@ -39,23 +39,28 @@ class TextlessValuesTest {
             assertThatThrownBy(() -> rig.cutOver().wrapped(write)).hasMessageContaining("reads back");
             Rig.served(rig.wrapped("INSERT INTO kept VALUES (3, " + exact + ")"));
 
-            assertThat(rig.old.rowsOf(List.of("kept"))).hasSize(3).containsExactlyInAnyOrderElementsOf(rig.newRows(List.of("kept")));
+            assertThat(rig.old.rowsOf(List.of("kept")))
+                    .hasSize(3)
+                    .containsExactlyInAnyOrderElementsOf(rig.newRows(List.of("kept")));
             rig.contract().next.getFirst().write(write);
         }
     }
 
     @Test
     void byAmendAndByVerificationAfterALoad() throws SQLException {
-        try (MoveRig rig = new MoveRig(TABLE + "; INSERT INTO kept VALUES (1)", Json.MAPPER.readTree("{\"kept\": [\"id\"]}"))) {
+        try (MoveRig rig =
+                new MoveRig(TABLE + "; INSERT INTO kept VALUES (1)", Json.MAPPER.readTree("{\"kept\": [\"id\"]}"))) {
             rig.start().fill().old.alter("ALTER TABLE kept ADD value tsquery; UPDATE kept SET value = " + NESTED);
             assertThatThrownBy(rig::amend).hasMessageContaining("reads back");
 
             rig.old.write("UPDATE kept SET value = value::text::tsquery");
             assertThat(rig.amend().faults()).isEmpty();
-            assertThatThrownBy(() -> rig.old.write("UPDATE kept SET value = " + NESTED)).hasMessageContaining("reads back");
+            assertThatThrownBy(() -> rig.old.write("UPDATE kept SET value = " + NESTED))
+                    .hasMessageContaining("reads back");
 
             rig.old.alter(WayBackTest.load("kept", "value = " + NESTED));
-            assertThatThrownBy(() -> rig.side(true).armTriggers(rig.orders(), Rig.PATIENT)).hasMessageContaining("reads back");
+            assertThatThrownBy(() -> rig.side(true).armTriggers(rig.orders(), Rig.PATIENT))
+                    .hasMessageContaining("reads back");
         }
     }
 }

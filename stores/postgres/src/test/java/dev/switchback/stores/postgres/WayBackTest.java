@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Json;
+import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.shard.PostgresShard;
@@ -232,13 +233,23 @@ class WayBackTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void whereBothLayoutsWereLoadedARollbackShowsBothLoads() throws SQLException {
+    void whereBothLayoutsWereLoadedARollbackHaltsUntilTheOperatorHasChosen() throws SQLException {
         rig.migrate(rig.draft(SPLIT))
                 .database
                 .alter(load("totals", "total = 5 WHERE id = 1") + load("orders", "total = 6 WHERE id = 11"));
 
-        assertThat(rig.rollBack().database.texts("SELECT total FROM orders")).contains("5", "6");
+        assertThatThrownBy(rig::rollBack).hasMessageContainingAll("2 records", "both layouts", "repair --from");
+        assertThat(rig.faultyKeys("differences")).containsExactly("1", "11");
+        assertThat(rig.look().facts().routes())
+                .allMatch(route -> route.authority().equals(rig.mirror().layout()));
+
+        rig.repair(MigrationOrders.RepairSource.NEW).rollBack();
+
+        assertThat(rig.database.texts("SELECT total FROM orders WHERE id = 1")).containsExactly("5");
+        assertThat(
+                        rig.database.texts(
+                                "SELECT rows #>> '{public.orders, 0, total}' FROM switchback_things.repairs WHERE label = '11'"))
+                .containsExactly("6");
     }
 
     @Test

@@ -84,14 +84,19 @@ public record BoundValues(Session session) {
                         !bound.place() && changed.contains(new Changes.Column(bound.table(), null, bound.column())))
                 .forEach(bound -> refusals.add(CODE, bound.harm(), bound.wayOn()));
         refusals.throwIfAny();
-        TextlessValues.requireNone(session, changed.stream().map(Changes.Column::relation).distinct().toList());
+        TextlessValues.requireNone(
+                session,
+                changed.stream().map(Changes.Column::relation).distinct().toList());
     }
 
     private List<Bound> in(List<String> tables) {
         Object names = tables.toArray(String[]::new);
         SqlTemplate template = new SqlTemplate().with("tables", "?::text[]");
         return session.records(
-                template.with("holds", template.render("move/bound_values#holds")).render("move/bound_values#columns"), Bound.class, names);
+                template.with("holds", template.render("move/bound_values#holds"))
+                        .render("move/bound_values#columns"),
+                Bound.class,
+                names);
     }
 
     private void refuseNumbersOfLargeObjects(MappedTable table, Refusals refusals) {

@@ -16,8 +16,8 @@ import dev.switchback.stores.postgres.codegen.Generator;
 import dev.switchback.stores.postgres.codegen.SpentCode;
 import dev.switchback.stores.postgres.codegen.blueprint.Blueprint;
 import dev.switchback.stores.postgres.codegen.blueprint.RecordForm;
-import dev.switchback.stores.postgres.jdbc.Heartbeat;
 import dev.switchback.stores.postgres.codegen.capture.TextlessValues;
+import dev.switchback.stores.postgres.jdbc.Heartbeat;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Alteration;
 import dev.switchback.stores.postgres.model.CodeVersion;
@@ -94,7 +94,8 @@ record MoveInstaller(DatasetShard datasetShard, Move move, LockAttempt attempt) 
             }
         });
         try (Session session = datasetShard.server().background()) {
-            String fingerprint = session.texts(template.fill("SELECT ${code}.fingerprint()")).getFirst();
+            String fingerprint =
+                    session.texts(template.fill("SELECT ${code}.fingerprint()")).getFirst();
             if (session.isTrue(template.fill("SELECT EXISTS (SELECT FROM ${move}.fences WHERE authority)"))) {
                 // One may have come before the triggers or past them, and no comparison would find it.
                 TextlessValues.requireNone(session, installed.tables());

@@ -43,7 +43,8 @@ public record StaleReads(Session session, List<Lag> lags) {
         }
         StaleReads reads = new StaleReads(session.begin(""), lags);
         // The functions of 0.6 refuse no write.
-        List<Finding> found = session.hasRelation(names.code() + ".tied") ? reads.noteUndeclared(names) : reads.undeclared();
+        List<Finding> found =
+                session.hasRelation(names.code() + ".tied") ? reads.noteUndeclared(names) : reads.undeclared();
         session.commit("");
         return found.stream().map(Finding::blocker).toList();
     }
@@ -56,20 +57,22 @@ public record StaleReads(Session session, List<Lag> lags) {
     private List<Finding> noteUndeclared(Names names) {
         Map<String, Tied> tied = new TreeMap<>();
         for (Lag lag : lags) {
-            for (String table : session.texts(names.template().render(TEMPLATES + "with_partitions"), (Object) tiedTo(lag).toArray(String[]::new))) {
+            for (String table : session.texts(names.template().render(TEMPLATES + "with_partitions"), (Object)
+                    tiedTo(lag).toArray(String[]::new))) {
                 tied.computeIfAbsent(table, _ -> new Tied(table, new TreeSet<>(), new TreeSet<>(), new TreeSet<>()))
                         .stale()
                         .addAll(lag.stale());
             }
         }
-        List<Mark> marks = session.records(
-                names.template().render(TEMPLATES + "marks"), Mark.class, (Object) tied.keySet().toArray(String[]::new));
+        List<Mark> marks = session.records(names.template().render(TEMPLATES + "marks"), Mark.class, (Object)
+                tied.keySet().toArray(String[]::new));
         List<Finding> found = undeclared();
         for (Mark mark : marks) {
             Tied table = Objects.requireNonNull(tied.get(mark.relation()));
             boolean fails = found.stream()
                     .map(Finding::trigger)
-                    .anyMatch(trigger -> trigger.name().equals(mark.name()) && trigger.relation().equals(mark.relation()));
+                    .anyMatch(trigger -> trigger.name().equals(mark.name())
+                            && trigger.relation().equals(mark.relation()));
             (fails ? table.failed() : table.passed()).add(mark.mark());
         }
         session.texts(names.template().render(TEMPLATES + "note"), Json.text(tied.values()));
@@ -102,7 +105,8 @@ public record StaleReads(Session session, List<Lag> lags) {
                                     .anyMatch(each -> !each.type().equals("table") || each.partitionOf() != null))
                     .filter(text -> asked.add(text.trigger().label()))
                     .forEach(text -> text.lacking(Lags.DECLARATION)
-                            .ifPresent(declaration -> found.add(new Finding(text.trigger(), blocker(text, lag, declaration)))));
+                            .ifPresent(declaration ->
+                                    found.add(new Finding(text.trigger(), blocker(text, lag, declaration)))));
         }
         definitions.restoreSearchPath();
         return found;

@@ -61,18 +61,39 @@ record Uncarried(Session session, Names names) {
     }
 
     Rows rows() {
-        return Rows.valueOf(
-                session.texts(UntriggeredWrites.withSides(names.template()).render("shard/way_back#uncarried_rows"))
-                        .getFirst());
+        return Rows.valueOf(session.texts(aboutLoads().render("shard/way_back#uncarried_rows"))
+                .getFirst());
+    }
+
+    private SqlTemplate aboutLoads() {
+        SqlTemplate sides = UntriggeredWrites.withSides(names.template());
+        return sides.with("oldIsLoaded", sides.render("shard/way_back#old_is_loaded"));
+    }
+
+    boolean awaitsRepair(long round) {
+        return session.isTrue(names.template().render("shard/way_back#awaits_repair"), round);
     }
 
     Optional<Blocker> refusedRows() {
+        return differences(
+                "came past our triggers, and cannot be held by the old layout",
+                "change or delete those, and the rollback goes on");
+    }
+
+    /** Once the layouts have been compared. */
+    Optional<Blocker> disputedRows() {
+        if (!session.isTrue(aboutLoads().render("shard/way_back#both_are_loaded"))) {
+            return Optional.empty();
+        }
+        return differences(
+                "came to differ while our triggers were off in both layouts, and a rollback would show only the old one's rows",
+                "find out which is right, and run repair --from old or --from new, which saves the other's rows; the rollback then goes on");
+    }
+
+    private Optional<Blocker> differences(String what, String next) {
         String flagged = "SELECT " + Flagged.query(names.state() + ".differences", "kind", "label");
         return Json.MAPPER
                 .readValue(session.texts(flagged).getFirst(), Flagged.class)
-                .blocker(
-                        "differences",
-                        "came past our triggers, and cannot be held by the old layout",
-                        "change or delete those, and the rollback goes on");
+                .blocker("differences", what, next);
     }
 }

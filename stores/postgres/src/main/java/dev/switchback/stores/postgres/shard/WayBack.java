@@ -211,21 +211,25 @@ public record WayBack(DatasetShard datasetShard, Function<DatasetOrders, Inspect
         }
     }
 
-    /** Gives the rows that the old tables cannot hold. */
+    /** Gives the rows that the old tables cannot hold, or of which only the operator can tell which are right. */
     private Optional<Blocker> repair(DatasetOrders orders, LockAttempt attempt) {
+        MigrationOrders migration = Objects.requireNonNull(orders.migration());
         switch (ask(Uncarried::rows)) {
-            case NONE -> {
-                return Optional.empty();
-            }
-            case TO_COMPARE -> runRound(orders, attempt, null);
+            case TO_COMPARE ->
+                runRound(
+                        orders,
+                        attempt,
+                        ask(lacks -> lacks.awaitsRepair(migration.verifyRound())) ? migration.repair() : null);
             case TO_REPAIR -> runRound(orders, attempt, MigrationOrders.RepairSource.NEW);
-            case REFUSED -> {}
+            case NONE, REFUSED -> {}
         }
         if (ask(Uncarried::rows) == Uncarried.Rows.REFUSED) {
             retryRefused(orders, attempt);
         }
         return switch (ask(Uncarried::rows)) {
-            case NONE -> Optional.empty();
+            // A removal keeps the new tables' rows.
+            case NONE ->
+                migration.stage() == MigrationOrders.Stage.DISCARDING ? Optional.empty() : ask(Uncarried::disputedRows);
             case REFUSED -> ask(Uncarried::refusedRows);
             case TO_COMPARE, TO_REPAIR ->
                 throw StoreException.notReady("what was loaded into the new tables has yet to reach the old ones");

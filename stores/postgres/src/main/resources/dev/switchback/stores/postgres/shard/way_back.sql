@@ -46,20 +46,29 @@ HAVING count(*) > 0
 -- An amendment that the controllers do not know must not pass for their next one, which a shard takes only once.
 UPDATE ${code}.carried SET amendment = ${amendment} WHERE amendment > ${amendment};
 
+-- name: old_is_loaded
+EXISTS (SELECT FROM ${state}.state, jsonb_array_elements(expansion -> 'doomed') old
+        WHERE old ->> 'table' IN (${loaded})
+          AND NOT expansion -> 'replacements' @> jsonb_build_array(jsonb_build_object('table', old -> 'table')))
+
+-- name: both_are_loaded
+SELECT in_new AND ${oldIsLoaded} FROM (${sides}) sides
+
 -- name: uncarried_rows
 -- What is to be done about rows that may have changed past our triggers in the new tables. If the same has happened to
 -- an old table that the application can still write, only the operator can say which is right.
 WITH loaded AS MATERIALIZED (${loaded})
 SELECT CASE WHEN NOT (SELECT in_new FROM (${sides}) sides) THEN 'NONE'
-            WHEN EXISTS (SELECT FROM jsonb_array_elements(expansion -> 'doomed') old
-                         WHERE old ->> 'table' IN (TABLE loaded)
-                           AND NOT expansion -> 'replacements' @> jsonb_build_array(jsonb_build_object('table', old -> 'table')))
-              THEN CASE WHEN is_compared THEN 'NONE' ELSE 'TO_COMPARE' END
+            WHEN ${oldIsLoaded} THEN CASE WHEN is_compared THEN 'NONE' ELSE 'TO_COMPARE' END
             WHEN NOT is_compared OR repair IS DISTINCT FROM 'NEW' THEN 'TO_REPAIR'
             WHEN EXISTS (TABLE loaded) AND EXISTS (TABLE ${state}.differences) THEN 'REFUSED'
             ELSE 'NONE' END
 FROM ${state}.state LEFT JOIN ${state}.mirror ON true,
      coalesce((verified_round, verdict_fingerprint) = (round, ${code}.fingerprint()), false) is_compared
+
+-- name: awaits_repair
+-- Whether the operator's round of this number has yet to begin, or is a repair that has yet to end.
+SELECT round < ? OR verified_round < round AND repair IS NOT NULL FROM ${state}.mirror
 
 -- name: reopen_round
 UPDATE ${state}.mirror SET verified_round = round - 1, round_fingerprint = ''

@@ -24,7 +24,9 @@ public final class TextlessValues {
                 throw e;
             }
             throw ProblemException.refused(
-                    "bound_value", String.valueOf(e.getMessage()), "change such values, or keep them in a column of another type");
+                    "bound_value",
+                    String.valueOf(e.getMessage()),
+                    "change such values, or keep them in a column of another type");
         }
     }
 

@@ -37,8 +37,10 @@ public final class TriggerCode {
     }
 
     public String functions(RecordCode records) {
-        List<String> parts = new ArrayList<>(
-                List.of(template.render("catalog/subscriptions#functions"), new Conditions(blueprint).functions(), TextlessValues.functions(blueprint)));
+        List<String> parts = new ArrayList<>(List.of(
+                template.render("catalog/subscriptions#functions"),
+                new Conditions(blueprint).functions(),
+                TextlessValues.functions(blueprint)));
         if (blueprint.move() == null) {
             parts.add(template.render("codegen/capture/unfenced#table"));
             parts.add(template.with("unadmitted", template.render("codegen/capture/unfenced#unadmitted"))
