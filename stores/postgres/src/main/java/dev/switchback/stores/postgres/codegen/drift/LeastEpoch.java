@@ -44,16 +44,24 @@ public record LeastEpoch(Blueprint blueprint) {
                 .with("hasOneLayout", blueprint.next() == null)
                 .with("formsHome", base.render("codegen/drift/forms#home"));
         return template.render("codegen/drift/forms#functions") + "\n" + template.render(TEMPLATES + "functions") + "\n"
+                + (layoutsMayShowOtherForms() ? template.render(TEMPLATES + "normalizing") + "\n" : "")
                 + activation();
     }
 
-    /** An expression. */
+    /** An expression, on the key {@code k} and its version {@code v}. */
     public String shown() {
-        return blueprint
+        SqlTemplate template = blueprint
                 .template()
                 .with("firstEpoch", blueprint.old().layout().firstEpoch())
-                .with("scans", blueprint.pins().scans(blueprint.old().tables()))
-                .render(TEMPLATES + "shown");
+                .with("scans", blueprint.pins().scans(blueprint.old().tables()));
+        String shown = template.render(TEMPLATES + "shown");
+        return layoutsMayShowOtherForms() ? template.with("shown", shown).render(TEMPLATES + "shown_while_normalizing") : shown;
+    }
+
+    /** Whether the two layouts need only agree after {@code normalize}. */
+    public boolean layoutsMayShowOtherForms() {
+        Layout next = blueprint.next();
+        return next != null && (next.normalize() != null || blueprint.old().layout().normalize() != null);
     }
 
     /** For the step that puts the functions in place. */

@@ -68,12 +68,14 @@ public record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
                                 template.render(
                                         moving ? "move/move_outbox#before_list" : "codegen/serve/routed#before_list"))
                         .with("loadAuthority", loadAuthority(template))
+                        .with("writtenAsRead", asRead(ofRow, "r"))
+                        .with("finishedAsRead", asRead(template, template.get("loadOld")))
                         .with("loadOldOfRow", ofRow.get("loadOld"))
                         .with("loadAuthorityOfRow", loadAuthority(ofRow))
                         .render("codegen/serve/routed#functions")
                 + "\n"
                 + new OneRecordCode(blueprint, layouts.form())
-                        .functions(new UntriggeredWrites(blueprint).aroundRequest(shared, "ARRAY[k]"));
+                        .functions(new UntriggeredWrites(blueprint).aroundRequest(shared.with("afterAsRead", asRead(shared, "_after")), "ARRAY[k]"));
     }
 
     /** What the functions for a set and those for one record have in common. */
@@ -172,6 +174,11 @@ public record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
                                         blueprint.old().fields(),
                                         field -> (plain.test(field) ? "_r." : "_g.") + field.quoted()))
                         .render("codegen/serve/routed#mapped_kept");
+    }
+
+    /** A write's reply is what a read of its version gives, and the {@code stored} record has the old layout's form. */
+    private String asRead(SqlTemplate template, String stored) {
+        return blueprint.migration() != null && new LeastEpoch(blueprint).layoutsMayShowOtherForms() ? loadAuthority(template) : stored;
     }
 
     private String loadAuthority(SqlTemplate template) {

@@ -89,6 +89,15 @@ END $switchback$;
 -- The epoch of the version v, as clients see it. The scan is planned away. What stays is that the plan depends on the tables.
 greatest(coalesce(nullif(v.epoch, 0), ${firstEpoch}), CASE WHEN true OR EXISTS (${scans}) THEN ${code}.least_epoch() END)
 
+-- name: normalizing
+-- It tells the functions that come after the migration.
+CREATE FUNCTION ${code}.normalizes() RETURNS boolean IMMUTABLE RETURN true;
+
+-- name: shown_while_normalizing
+-- A handoff gives each record the other layout's form. So a version shows at least its slice's epoch, which is read in one snapshot
+-- with its authority. The epoch at which a split began has changed no form.
+greatest(${shown}, (SELECT own.epoch FROM ${fences} own WHERE own.slice = ${sliceOfK} AND own.epoch > ${mirror}))
+
 -- name: due
 EXISTS (SELECT FROM ${code}.altered_columns) OR EXISTS (SELECT FROM ${code}.altered_forms)
   OR EXISTS (SELECT FROM ${state}.overhauls, ${state}.boot WHERE admitted)
@@ -101,6 +110,10 @@ EXISTS (SELECT FROM ${views}.altered_columns WHERE has_new_values) OR EXISTS (SE
 -- A migration notes no columns. Its end may bring other fields, and has had an epoch of its own.
 CREATE FUNCTION ${code}.take_effect() RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
+  IF to_regproc(${oldCodeName} || '.normalizes') IS NOT NULL THEN
+    -- This step takes every slice to one epoch, and no version may show less than it did.
+    UPDATE ${state}.least_epoch SET epoch = greatest(epoch, (SELECT max(epoch) FROM ${state}.fences));
+  END IF;
   DELETE FROM ${state}.forms WHERE kind IN ('field names', 'field types') AND NOT EXISTS (SELECT FROM ${state}.columns);
   PERFORM ${code}.note_columns(), ${code}.note_record(${fieldNames}, ${fieldTypes});
 END $switchback$;

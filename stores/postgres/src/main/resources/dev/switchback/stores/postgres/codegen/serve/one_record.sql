@@ -129,7 +129,7 @@ ${afterWrite}
 ${mirrorNoted}
 ${lookAgain}
 
-  _answer.record := to_json(_after);
+  _answer.record := to_json(${afterAsRead});
 ${requireRoom}
 ${handOver}
 ${leave}

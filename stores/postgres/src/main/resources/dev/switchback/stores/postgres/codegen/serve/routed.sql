@@ -156,7 +156,7 @@ ${afterMirror}
 
     -- The version is read again because a user's trigger that writes the record raises it too.
     _applied := ARRAY(
-      SELECT ROW((a).n, (a).outcome, greatest(v.epoch, ${amendedEpoch}), v.counter, to_json(r)::text, NULL)::${code}.result
+      SELECT ROW((a).n, (a).outcome, greatest(v.epoch, ${amendedEpoch}), v.counter, to_json(${writtenAsRead})::text, NULL)::${code}.result
       FROM (SELECT unnest(_applied) AS a, unnest(_keys) AS key, unnest(_records) AS r) w,
            LATERAL (SELECT (w.key).*) k, LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v);
     IF _deferred IS NOT NULL AND _atomic THEN
@@ -177,7 +177,7 @@ ${afterMirror}
       SELECT u.n, u.outcome, greatest(v.epoch, u.epoch), coalesce(v.counter, u.counter), coalesce(v.record, u.record), NULL::text[]
       FROM unnest(_unfinished) u
       LEFT JOIN (SELECT ${keyNames}, max(n) AS n FROM unnest(_asked) GROUP BY ${keyNames}) k USING (n)
-      LEFT JOIN LATERAL (SELECT epoch, counter, to_json(${loadOld})::text AS record FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v ON true;
+      LEFT JOIN LATERAL (SELECT epoch, counter, to_json(${finishedAsRead})::text AS record FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v ON true;
   END IF;
   IF _is_shared THEN
     _ignored := ${code}.require_shareable();
