@@ -37,7 +37,7 @@ final class RecordBodies {
             case FOUND, UPDATED -> 200;
             case CREATED -> 201;
             case DELETED -> 204;
-            case TOO_LARGE, NOT_UNICODE, PASSED ->
+            case TOO_LARGE, NOT_UNICODE, PASSED, UNREADABLE ->
                 throw new IllegalArgumentException(result.outcome() + " outside a list");
         };
     }

@@ -26,6 +26,8 @@ public record RecordResult(
         /** Only in a list: the record has bytes that JSON cannot hold. */
         NOT_UNICODE,
         /** Only in a list, and alone: it has looked as far as this key, and found only other links' records. */
-        PASSED
+        PASSED,
+        /** Only in a list: a value of the record makes its mapping or its type's JSON form fail. */
+        UNREADABLE
     }
 }

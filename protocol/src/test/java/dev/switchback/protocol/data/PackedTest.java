@@ -59,13 +59,13 @@ class PackedTest {
         assertThatIllegalArgumentException().isThrownBy(() -> Packed.reply(served));
     }
 
-    /** Nodes of two releases would misread each other. The last three outcomes are only of lists, which are never packed. */
+    /** Nodes of two releases would misread each other. The last four outcomes are only of lists, which are never packed. */
     @Test
     void aChangeToTheFormNeedsANewFormat() {
         assertThat(Packed.FORMAT
                         + Arrays.toString(Operation.Kind.values())
                         + Arrays.toString(RecordResult.Outcome.values()))
                 .isEqualTo(
-                        "switchback/1[GET, PUT, PATCH, DELETE][FOUND, CREATED, UPDATED, DELETED, TOO_LARGE, NOT_UNICODE, PASSED]");
+                        "switchback/1[GET, PUT, PATCH, DELETE][FOUND, CREATED, UPDATED, DELETED, TOO_LARGE, NOT_UNICODE, PASSED, UNREADABLE]");
     }
 }

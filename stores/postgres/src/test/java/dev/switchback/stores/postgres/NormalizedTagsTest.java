@@ -40,12 +40,16 @@ class NormalizedTagsTest {
             rig.expand(Fixtures.plan(TO_ARTICLES)).copy().verify();
             assertThat(rig.get("1").version()).isEqualTo(adopted);
 
-            for (Runnable step : List.<Runnable>of(rig::canary, rig::cutOver, rig::rollBack, rig::cutOver, contracts ? rig::contract : rig::discard)) {
+            for (Runnable step : List.<Runnable>of(
+                    rig::canary, rig::cutOver, rig::rollBack, rig::cutOver, contracts ? rig::contract : rig::discard)) {
                 step.run();
                 readAll(get);
                 see("2", rig.patch("2", UNSORTED));
                 readAll(get);
-                see("2", Rig.served(rig.batch(patchIfUnchanged(rig.operation(Kind.PATCH, List.of("2"), UNSORTED)))).getFirst());
+                see(
+                        "2",
+                        Rig.served(rig.batch(patchIfUnchanged(rig.operation(Kind.PATCH, List.of("2"), UNSORTED))))
+                                .getFirst());
                 readAll(get);
             }
         }
@@ -55,21 +59,33 @@ class NormalizedTagsTest {
     @ValueSource(booleans = {true, false})
     void inAMove(boolean contracts) throws SQLException {
         try (MoveRig rig = new MoveRig(POSTS, OF_POSTS)) {
-            Function<String, RecordResult> get = key -> Rig.served(rig.send(Kind.GET, key, null)).getFirst();
+            Function<String, RecordResult> get =
+                    key -> Rig.served(rig.send(Kind.GET, key, null)).getFirst();
             readAll(get);
             rig.start(TO_ARTICLES, 1, null).fill();
 
-            for (Runnable step : List.<Runnable>of(rig::cutOver, rig::rollBack, rig::cutOver, contracts ? rig::contract : rig::remove)) {
+            for (Runnable step : List.<Runnable>of(
+                    rig::cutOver, rig::rollBack, rig::cutOver, contracts ? rig::contract : rig::remove)) {
                 step.run();
                 readAll(get);
-                see("2", Rig.served(rig.batch(List.of(patchIfUnchanged(rig.operation(Kind.PATCH, List.of("2"), UNSORTED))))).getFirst());
+                see(
+                        "2",
+                        Rig.served(rig.batch(
+                                        List.of(patchIfUnchanged(rig.operation(Kind.PATCH, List.of("2"), UNSORTED)))))
+                                .getFirst());
                 readAll(get);
             }
         }
     }
 
     private Operation patchIfUnchanged(Operation patch) {
-        return new Operation(patch.kind(), patch.key(), patch.epoch(), patch.body(), List.of(latest.get("2").version().toString()), null);
+        return new Operation(
+                patch.kind(),
+                patch.key(),
+                patch.epoch(),
+                patch.body(),
+                List.of(latest.get("2").version().toString()),
+                null);
     }
 
     private void readAll(Function<String, RecordResult> get) {

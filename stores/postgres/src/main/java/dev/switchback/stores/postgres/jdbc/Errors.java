@@ -4,8 +4,10 @@ import dev.switchback.protocol.data.SqlTicket;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.api.StoreException.Kind;
 import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Sql;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -38,6 +40,13 @@ public final class Errors {
     /** The classes in which a function says that it will not or cannot run, however often it is asked. */
     private static final Pattern LASTING = Pattern.compile("(0A|28|3F|42)...|55000");
 
+    /** Some types report a bad value as if the query were at fault: tsvector as a syntax error, an extension's as an internal one. */
+    private static final List<String> OF_ODD_VALUES = List.of("42601", "42602", "42622", "0A000", "XX000");
+
+    /** The server's own errors with those codes, which come of a change to the catalog, and pass. */
+    private static final Pattern OF_CATALOG_CHANGES =
+            Pattern.compile("^(cache lookup failed|could not open|tuple concurrently|cached plan)");
+
     private static final String UNDEFINED_FUNCTION = "42883";
     private static final Pattern READS_KEYS = Pattern.compile("\\.(keys|one_key)_of\\(");
 
@@ -45,10 +54,28 @@ public final class Errors {
 
     /** Adds what a PL/pgSQL handler needs to tell whose an error is, and to give its reason with no value in it. */
     public static SqlTemplate addTo(SqlTemplate template) {
-        SqlTemplate whose =
-                template.with("inUsersFunction", template.render("codegen/record/layout#in_users_function"));
+        String isOfOddValue = template.with("codes", Sql.textArray(OF_ODD_VALUES))
+                .with("ofCatalogChanges", Sql.literal(OF_CATALOG_CHANGES.pattern()))
+                .render("codegen/record/layout#is_of_odd_value");
+        SqlTemplate whose = template.with("isOfOddValue", isOfOddValue)
+                .with("inUsersFunction", template.render("codegen/record/layout#in_users_function"));
         SqlTemplate raised = whose.with("raisedByUser", whose.render("codegen/record/layout#raised_by_user"));
         return raised.with("reasonOfError", raised.render("codegen/record/layout#reason_of_error"));
+    }
+
+    /** For a call that reads or writes records, and has been tried twice. What one of their values has caused is no outage. */
+    public static StoreException ofRecords(StoreException failure) {
+        ServerErrorMessage server =
+                failure.getCause() instanceof PSQLException cause ? cause.getServerErrorMessage() : null;
+        if (server == null
+                || failure.kind() != Kind.FAILED
+                || !OF_ODD_VALUES.contains(failure.code())
+                || OF_CATALOG_CHANGES
+                        .matcher(String.valueOf(server.getMessage()))
+                        .find()) {
+            return failure;
+        }
+        return rejection(failure.code(), server);
     }
 
     /**

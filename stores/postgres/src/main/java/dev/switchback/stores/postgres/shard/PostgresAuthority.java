@@ -105,7 +105,11 @@ final class PostgresAuthority implements Authority {
 
     @Override
     public Answers read(List<Operation> gets) {
-        return new ConditionalReads(datasetShard).around(gets, () -> readRecords(gets));
+        try {
+            return new ConditionalReads(datasetShard).around(gets, () -> readRecords(gets));
+        } catch (StoreException e) {
+            throw Errors.ofRecords(e);
+        }
     }
 
     private Answers readRecords(List<Operation> gets) {
@@ -223,7 +227,7 @@ final class PostgresAuthority implements Authority {
             if (e.kind() == StoreException.Kind.LOST) {
                 doubt(writes, e.getCause() instanceof SQLWarning);
             }
-            throw Errors.ofWrite(e);
+            throw Errors.ofRecords(Errors.ofWrite(e));
         }
     }
 

@@ -8,7 +8,7 @@ CREATE FUNCTION ${code}.reason_to_refuse(sqlstate text, sqlerrm text, _context t
   SELECT CASE WHEN class IN ('40', '53') THEN NULL
               WHEN ${raisedByUser} THEN ${reasonOfError}
               WHEN SQLSTATE = 'SB421' THEN 'a foreign key or trigger would write another dataset, which this store may not write now'
-              WHEN class <> ALL (${systemClasses} || '08'::text) THEN ${reasonOfError}
+              WHEN class <> ALL (${systemClasses} || '08'::text) OR class = 'XX' AND ${isOfOddValue} THEN ${reasonOfError}
               WHEN ${inUsersFunction} AND class NOT IN ('08', '25', '57', '58', 'XX', 'SB') AND SQLSTATE <> '55P03'
                 THEN 'a trigger or function failed with SQLSTATE ' || SQLSTATE END
   FROM left(SQLSTATE, 2) class

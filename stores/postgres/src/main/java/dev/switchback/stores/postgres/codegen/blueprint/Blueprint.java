@@ -235,7 +235,10 @@ public record Blueprint(
                                         .map(LayoutText::sqlOf)
                                         .orElse("")))
                 .with("generation", generation)
-                .with("dataErrors", Errors.DATA_ERRORS)
+                // An extension reports a bad value as an internal error. If the server's own is taken for one, a split
+                // has
+                // a misfit until it is tried again, whereas a move could send a record without its contents.
+                .with("dataErrors", Errors.DATA_ERRORS + (migration == null ? "" : " OR internal_error"))
                 .with("newTables", MappedTable.asOids(newTables()))
                 .with("oldName", Sql.literal(old.layout().name()))
                 .with(

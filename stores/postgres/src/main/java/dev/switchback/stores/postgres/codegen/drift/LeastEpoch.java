@@ -55,13 +55,16 @@ public record LeastEpoch(Blueprint blueprint) {
                 .with("firstEpoch", blueprint.old().layout().firstEpoch())
                 .with("scans", blueprint.pins().scans(blueprint.old().tables()));
         String shown = template.render(TEMPLATES + "shown");
-        return layoutsMayShowOtherForms() ? template.with("shown", shown).render(TEMPLATES + "shown_while_normalizing") : shown;
+        return layoutsMayShowOtherForms()
+                ? template.with("shown", shown).render(TEMPLATES + "shown_while_normalizing")
+                : shown;
     }
 
     /** Whether the two layouts need only agree after {@code normalize}. */
     public boolean layoutsMayShowOtherForms() {
         Layout next = blueprint.next();
-        return next != null && (next.normalize() != null || blueprint.old().layout().normalize() != null);
+        return next != null
+                && (next.normalize() != null || blueprint.old().layout().normalize() != null);
     }
 
     /** For the step that puts the functions in place. */

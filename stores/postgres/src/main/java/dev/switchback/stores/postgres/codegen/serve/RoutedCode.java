@@ -75,7 +75,8 @@ public record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
                         .render("codegen/serve/routed#functions")
                 + "\n"
                 + new OneRecordCode(blueprint, layouts.form())
-                        .functions(new UntriggeredWrites(blueprint).aroundRequest(shared.with("afterAsRead", asRead(shared, "_after")), "ARRAY[k]"));
+                        .functions(new UntriggeredWrites(blueprint)
+                                .aroundRequest(shared.with("afterAsRead", asRead(shared, "_after")), "ARRAY[k]"));
     }
 
     /** What the functions for a set and those for one record have in common. */
@@ -178,7 +179,9 @@ public record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
 
     /** A write's reply is what a read of its version gives, and the {@code stored} record has the old layout's form. */
     private String asRead(SqlTemplate template, String stored) {
-        return blueprint.migration() != null && new LeastEpoch(blueprint).layoutsMayShowOtherForms() ? loadAuthority(template) : stored;
+        return blueprint.migration() != null && new LeastEpoch(blueprint).layoutsMayShowOtherForms()
+                ? loadAuthority(template)
+                : stored;
     }
 
     private String loadAuthority(SqlTemplate template) {

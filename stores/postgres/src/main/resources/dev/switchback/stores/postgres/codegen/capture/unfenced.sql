@@ -147,7 +147,7 @@ END $switchback$;
 -- For reading only, since jsonb cannot hold every value.
 CREATE FUNCTION ${code}.as_legible(_record ${code}.record) RETURNS jsonb LANGUAGE plpgsql STABLE AS $switchback$
 BEGIN
-  RETURN to_jsonb(_record);
+  RETURN ${code}.as_json_or_text(_record);
 EXCEPTION WHEN ${dataErrors} THEN
   RETURN NULL;
 END $switchback$;

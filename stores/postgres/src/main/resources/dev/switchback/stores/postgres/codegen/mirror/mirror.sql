@@ -64,7 +64,7 @@ EXCEPTION WHEN ${dataErrors} THEN
     PERFORM ${code}.store_new(_keys, '{}');
     INSERT INTO ${state}.misfits
     SELECT k.*, ${code}.label_of(_keys[1]),
-           ${reasonOfError}, SQLERRM, to_json(_records[1])
+           ${reasonOfError}, SQLERRM, ${code}.as_json_or_text(_records[1])
     FROM unnest(_keys) k
     ON CONFLICT (${keyNames}) DO UPDATE SET reason = excluded.reason, detail = excluded.detail, record = excluded.record;
   END IF;

@@ -98,6 +98,10 @@ UNION ALL (SELECT ${select} FROM ${table} t WHERE _after.k1 IS NULL AND _upto.k1
 ${normalize}
 ) q)
 
+-- name: is_of_odd_value
+-- Whether a value may have caused the error, though its class blames the query or the server. Errors.java says which.
+(SQLSTATE = ANY (${codes}) AND SQLERRM !~ ${ofCatalogChanges})
+
 -- name: in_users_function
 -- Of the _context's line for the innermost function. The server's other languages keep only the name of a procedural language as it is.
 (split_part(substring(_context FROM '(?n)^(?:SQL function |.*PL/\w).*'), '(', 1) !~ '(?<![a-zA-Z0-9_])switchback(fn|old|new|ix|sql)?_[^.]*\.')

@@ -40,6 +40,14 @@ BEGIN
   RETURN ${code}.same_values(_a, _b) OR coalesce(${sameWhenNormalized}, false);
 END $switchback$;
 
+-- For an operator's eyes. A type may have values that its cast to json refuses.
+CREATE FUNCTION ${code}.as_json_or_text(_record ${code}.record) RETURNS json LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  RETURN to_json(_record);
+EXCEPTION WHEN ${dataErrors} OR internal_error OR feature_not_supported THEN
+  RETURN json_build_object('its text', _record::text);
+END $switchback$;
+
 CREATE FUNCTION ${code}.require_same(_keys ${code}.key[], _given ${code}.record[], _read ${code}.record[])
 RETURNS void LANGUAGE plpgsql STABLE AS $switchback$
 BEGIN
@@ -47,8 +55,8 @@ BEGIN
     IF NOT ${code}.same(_given[_i], _read[_i]) THEN
       RAISE check_violation USING CONSTRAINT = 'switchback_misfit', MESSAGE = format(
         'stored and read back, it differs in %s',
-        coalesce((SELECT string_agg(g.key, ', ') FROM json_each(to_json(_given[_i])) g JOIN json_each(to_json(_read[_i])) r USING (key)
-                  WHERE g.value::text <> r.value::text), 'whether it exists'));
+        coalesce((SELECT string_agg(g.key, ', ') FROM json_each(${code}.as_json_or_text(_given[_i])) g
+                  JOIN json_each(${code}.as_json_or_text(_read[_i])) r USING (key) WHERE g.value::text <> r.value::text), 'whether it exists'));
     END IF;
   END LOOP;
 END $switchback$;

@@ -7,6 +7,14 @@ BEGIN
   RETURN (SELECT coalesce(jsonb_object_agg(key, NULL::text), '{}') FROM jsonb_each(_fields) WHERE jsonb_typeof(value) = 'object');
 END $switchback$;
 
+-- Null for a value that no read can have shown, so that a write may replace it.
+CREATE FUNCTION ${code}.as_last_shown(_value anyelement) RETURNS jsonb LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  RETURN ${code}.as_jsonb(_value);
+EXCEPTION WHEN ${dataErrors} OR internal_error OR feature_not_supported THEN
+  RETURN NULL;
+END $switchback$;
+
 -- An hstore is shown as an object, and read only from its own text.
 CREATE FUNCTION ${code}.hstore_text(_value jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $switchback$
 BEGIN
@@ -115,7 +123,7 @@ ${comparisons}
   END IF;
 
 -- name: is_unchanged
-    IF (_is_put OR _body -> ${name} <> 'null') AND ${code}.as_jsonb(_held.${field})::text = (_body -> ${name})::text AND _implied -> ${name} IS NULL THEN
+    IF (_is_put OR _body -> ${name} <> 'null') AND ${code}.as_last_shown(_held.${field})::text = (_body -> ${name})::text AND _implied -> ${name} IS NULL THEN
       _unchanged := _unchanged || ${name}::text;
     END IF;
 

@@ -210,7 +210,7 @@ ${afterRead}
 END $switchback$;
 
 -- With a _link it gives only that link's records, or the key that it has PASSED if it finds none for long. With _largest it gives
--- the key alone of a record that no reply can hold.
+-- the key alone of a record that no reply can hold, as it always does of one that cannot be read or shown.
 CREATE FUNCTION ${code}.list(_after text[], _limit integer, _epochs bigint[], _max_bytes integer, _link integer DEFAULT NULL, _largest integer DEFAULT NULL)
 RETURNS SETOF ${code}.result LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' AS $switchback$
 #variable_conflict use_column
@@ -238,10 +238,19 @@ ${beforeList}
       _keys := ARRAY(SELECT ROW(k.*)::${code}.key FROM unnest(_keys) k WHERE ${isOfLink});
     END IF;
     FOREACH _key IN ARRAY _keys LOOP
-      SELECT 1, 'FOUND', ${shownEpoch}, coalesce(v.counter, 0), to_json(${loadAuthority})::text, ${code}.parts_of(_key)
-      INTO _result
-      FROM (SELECT (_key).*) k LEFT JOIN LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v ON true;
-      CONTINUE WHEN _result.record IS NULL;
+      BEGIN
+        SELECT 1, 'FOUND', ${shownEpoch}, coalesce(v.counter, 0), to_json(${loadAuthority})::text, ${code}.parts_of(_key)
+        INTO _result
+        FROM (SELECT (_key).*) k LEFT JOIN LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v ON true;
+        CONTINUE WHEN _result.record IS NULL;
+      EXCEPTION WHEN ${dataErrors} OR internal_error OR feature_not_supported OR syntax_error THEN
+        IF left(SQLSTATE, 2) IN ('XX', '0A', '42') AND NOT ${isOfOddValue} THEN
+          RAISE;
+        END IF;
+        SELECT 1, 'UNREADABLE', ${shownEpoch}, coalesce(v.counter, 0), '', ${code}.parts_of(_key)
+        INTO _result
+        FROM (SELECT (_key).*) k LEFT JOIN LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v ON true;
+      END;
       -- The agent's reply escapes a record once more, which may double it. So a large one comes alone.
       EXIT WHEN _listed > 0 AND octet_length(_result.record) > _largest / 4;
       IF _largest IS NOT NULL AND getdatabaseencoding() <> 'UTF8' THEN
