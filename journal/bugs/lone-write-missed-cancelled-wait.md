@@ -1,5 +1,5 @@
 # The port acknowledged a lone write whose wait for the standby was cancelled
-Status: fixed, but for a procedure that commits
+Status: fixed, and [for a procedure that commits](procedure-missed-cancelled-wait.md) in 0.7
 
 ## Who found it
 An independent tester (a model), with a real standby and a failover.

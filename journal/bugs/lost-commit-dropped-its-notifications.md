@@ -1,5 +1,5 @@
 # A commit that lost its holder was completed without its notifications
-Status: fixed for listeners on the port.
+Status: fixed
 
 ## Who found it
 The README admitted it, from [the design of the seal](../sealing-a-commit.md).
@@ -20,5 +20,5 @@ and ends with `57P01` if the count of completed commits has grown.
 ## Cost
 From cutover until contract, three small queries every 3 s for each idle listener. Any lost commit ends all of that server's listeners, whether it had notified or not.
 
-## What is left
-SQL cannot tell which other sessions listen, so a direct one is not ended. A lost commit that a readmit completes is not counted.
+## In 0.7
+A lost commit that a readmit completes is counted too, and [direct sessions are ended where the application notifies](../running-it-once.md#lost-notifications) (`IdleSessionsTest`).

@@ -21,4 +21,8 @@ Rows that are being served, or that someone has put there since a failure, now s
 The test of the dump failed in one run of three. By reading, the agent's regular repeat had run in the middle of the readmit, on the disk's earlier rows, as it could in 0.5 too. A store now refuses that (`noneIsRepeatedOnADiskThatMayLackRecords`).
 
 ## What is left
-A view takes no rows from elsewhere, so a failed repeat cannot be mended by copying. A detach waits in at most eight queues, and a ninth view that a report holds can show earlier rows until its turn.
+A view takes no rows from elsewhere, so a failed repeat cannot be mended by copying. 
+
+## In 0.7
+A detach waited in at most eight queues, so a ninth view that a report held showed earlier rows until its turn. Further sessions now log in past the pool (`howeverManyViewsTheReportReads`).
+A view whose refresh failed kept its rows unless it was known to be behind, which after a detach nobody knows. It is now emptied (`oneThatFailsAfterADetachIsNamedUntilItsRowsAreMended`).

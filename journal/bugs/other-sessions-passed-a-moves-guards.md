@@ -18,6 +18,6 @@ To turn the neighbours' gates when a move is installed would have had two datase
 
 **Cost.** One more round trip in each session when a move ends, and in each request while an abandoned copy lies in its database.
 
-**Left open.** An old disk from before `b`'s `start` knows nothing of the move.
+**Left open [until 0.7](../running-it-once.md#neighbours).** An old disk from before `b`'s `start` knows nothing of the move.
 A second tester showed that a procedure that commits is not checked at all (`procedure-reads-detached-copy`): it has committed before the port can ask.
 To refuse every such procedure would stop a dataset's own jobs for as long as a neighbour is being copied, so that was not done. Only a guard in the store, such as a policy on the copy's tables, could see each read. It was not tried.

@@ -1,5 +1,5 @@
 # Differences between the port and a server for which no fix was found
-Status: open
+Status: the first, third and fourth were [closed in 0.7](../running-it-once.md), and their tests have moved
 
 ## Who found them
 The project's own documents.

@@ -16,7 +16,7 @@ Now a scan counts by itself, and so does a block that was fetched under a reader
 
 A gate on `cutover` would miss a later detach. To serve a copy that is in step was considered: the new store cannot tell that it is, after a detach or a suspension, and a misfit reads as absent. So it is refused, as it is to a session that names it.
 
-**Left open:** a read by parallel workers alone is not seen. A result of over 32 kB is sent in part before the error. Two stores that spell one host differently are not seen to be one.
+**Left open [until 0.7](../running-it-once.md#neighbours):** a read by parallel workers alone is not seen. A result of over 32 kB is sent in part before the error. Two stores that spell one host differently are not seen to be one.
 In an old store, another dataset's session does not wait for this one's writes to settle.
 
 ## Test

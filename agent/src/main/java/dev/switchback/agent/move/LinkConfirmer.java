@@ -198,8 +198,8 @@ final class LinkConfirmer implements Confirmer {
         try {
             return outlastHolders();
         } catch (StoreException down) {
-            // It serves nothing until it has been given all that the old store has.
-            return SETTLED;
+            // It may only be cut off from the agents, and go on serving reads that lack such a write.
+            return DataReply.failed(409, SettleRequest.MIRROR_DOWN, ends.next().name() + " does not answer");
         }
     }
 

@@ -2,6 +2,8 @@ package dev.switchback.router.port;
 
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.data.SettleRequest;
+import dev.switchback.protocol.data.SqlTicket;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param layout outside a move there is none
  * @param givesAlibis it has the functions for {@link StoreCalls#alibis}
- * @param hasNeighbours another dataset has been in a move there. Null if it lacks the function for {@link StoreCalls#copiesRead}.
+ * @param hasNeighbours another dataset has been in a move there.
+ * @param notesNotifying it has the function for {@link StoreCalls#sealNotifying}
  * @param keepsNewTables it is a moving group's old store, and has the functions for {@link StoreCalls#aroundProcedure}
  * @param containers the form of each array or composite among the user's types. Null if it has no {@link StoreCalls#toldTypes} either.
  * @param gaps counts the lost commits that a new store has rolled forward
@@ -25,7 +28,8 @@ record GateEntry(
         @Nullable LayoutId layout,
         boolean old,
         boolean givesAlibis,
-        @Nullable Boolean hasNeighbours,
+        boolean hasNeighbours,
+        boolean notesNotifying,
         boolean keepsNewTables,
         boolean firesInTurns,
         @Nullable Map<Long, String> containers,
@@ -34,7 +38,11 @@ record GateEntry(
         List<LinkState> links) {
 
     /** @param open the store is the authority for every slice */
-    record LinkState(int link, boolean open, boolean alone, List<Epoch> epochs) {}
+    record LinkState(int link, boolean open, boolean alone, List<Epoch> epochs) {
+        SettleRequest settlingReads(String dataset, LayoutId old) {
+            return new SettleRequest(dataset, old, new SqlTicket.Part(link, epochs), 0, false);
+        }
+    }
 
     /** For a session to keep, since all share those. */
     GateEntry withoutContainers() {
@@ -46,6 +54,7 @@ record GateEntry(
                 old,
                 givesAlibis,
                 hasNeighbours,
+                notesNotifying,
                 keepsNewTables,
                 firesInTurns,
                 null,

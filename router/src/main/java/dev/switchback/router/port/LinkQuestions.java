@@ -23,7 +23,14 @@ final class LinkQuestions {
         this.cluster = cluster;
     }
 
-    CompletableFuture<Boolean> vouch(String dataset, GateEntry.LinkState link) {
+    CompletableFuture<Boolean> vouch(Map<String, List<GateEntry.LinkState>> linksByDataset) {
+        return linksByDataset.entrySet().stream()
+                .flatMap(each -> each.getValue().stream().map(link -> vouch(each.getKey(), link)))
+                .reduce((one, other) -> one.thenCombine(other, Boolean::logicalAnd))
+                .orElseGet(() -> CompletableFuture.completedFuture(true));
+    }
+
+    private CompletableFuture<Boolean> vouch(String dataset, GateEntry.LinkState link) {
         PortRequest request = new PortRequest(dataset, link.link(), link.epochs(), new PortRequest.Vouch());
         return calls.call(request, () -> cluster.ask(request).handle((reply, _) -> reply instanceof DataReply.Served));
     }

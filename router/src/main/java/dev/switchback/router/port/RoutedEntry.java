@@ -1,11 +1,10 @@
 package dev.switchback.router.port;
 
-import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.PortRequest;
 import dev.switchback.protocol.data.SettleRequest;
-import dev.switchback.protocol.data.SqlTicket;
 import dev.switchback.router.sql.Destination;
 import dev.switchback.router.sql.Entry;
+import dev.switchback.router.sql.Neighbourhood;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** A session's standing in the store that it has entered. */
 final class RoutedEntry implements Entry {
     private final String dataset;
-    private final Destination.Server server;
+    private final Neighbourhood neighbours;
     private final GateEntry admission;
     private final List<GateEntry.LinkState> mirrored;
     private final RoutedDatabases.Shared shared;
@@ -29,11 +28,6 @@ final class RoutedEntry implements Entry {
     private final boolean keepsToldTypes;
     private final Map<Integer, Container> containers;
 
-    /** Until the store says otherwise. A copy can outlast its move, so the routes alone cannot tell. */
-    private boolean mayMeetCopies;
-
-    private long movesEnded;
-
     /** @param mirrored those of the session's links that have another store */
     RoutedEntry(
             String dataset,
@@ -43,7 +37,6 @@ final class RoutedEntry implements Entry {
             String pass,
             RoutedDatabases.Shared shared) {
         this.dataset = dataset;
-        this.server = server;
         this.admission = admission.withoutContainers();
         Map<Long, String> forms = admission.containers();
         // Each of the user's types has an array.
@@ -60,8 +53,7 @@ final class RoutedEntry implements Entry {
         this.beforeCommitSql = calls.beforeCommit();
         this.sealSql = calls.seal(admission.gaps());
         this.pass = pass;
-        this.mayMeetCopies = Boolean.TRUE.equals(admission.hasNeighbours());
-        this.movesEnded = shared.neighbours().movesEnded();
+        this.neighbours = new RoutedNeighbourhood(dataset, server, admission.hasNeighbours(), shared);
     }
 
     @Override
@@ -151,45 +143,18 @@ final class RoutedEntry implements Entry {
     private List<SettleRequest> reads() {
         return mirrored.stream()
                 .filter(_ -> admission.old())
-                .map(link -> new SettleRequest(
-                        dataset,
-                        Objects.requireNonNull(admission.layout()),
-                        new SqlTicket.Part(link.link(), link.epochs()),
-                        0,
-                        false))
+                .map(link -> link.settlingReads(dataset, Objects.requireNonNull(admission.layout())))
                 .toList();
     }
 
     @Override
     public CompletableFuture<Boolean> vouch() {
-        return vouchFor(Map.of(dataset, mirrored));
+        return shared.questions().vouch(Map.of(dataset, mirrored));
     }
 
     @Override
-    public @Nullable String copiesReadSql() {
-        List<String> others = shared.neighbours().of(dataset, server);
-        long ended = shared.neighbours().movesEnded();
-        mayMeetCopies |= ended != movesEnded;
-        movesEnded = ended;
-        return (mayMeetCopies || !others.isEmpty()) && admission.hasNeighbours() != null
-                ? new StoreCalls(dataset).copiesRead(others)
-                : null;
-    }
-
-    @Override
-    public CompletableFuture<Boolean> vouchForCopies(String read) {
-        Map<String, List<GateEntry.LinkState>> links =
-                Json.read(read, Neighbours.Read.class).links();
-        mayMeetCopies = !links.isEmpty();
-        return vouchFor(links);
-    }
-
-    private CompletableFuture<Boolean> vouchFor(Map<String, List<GateEntry.LinkState>> linksByDataset) {
-        return linksByDataset.entrySet().stream()
-                .flatMap(each ->
-                        each.getValue().stream().map(link -> shared.questions().vouch(each.getKey(), link)))
-                .reduce((one, other) -> one.thenCombine(other, Boolean::logicalAnd))
-                .orElseGet(() -> CompletableFuture.completedFuture(true));
+    public Neighbourhood neighbours() {
+        return neighbours;
     }
 
     @Override
@@ -208,8 +173,10 @@ final class RoutedEntry implements Entry {
     }
 
     @Override
-    public String sealSql() {
-        return sealSql;
+    public String sealSql(boolean mayNotify) {
+        return mayNotify && admission.notesNotifying()
+                ? new StoreCalls(dataset).sealNotifying(admission.gaps())
+                : sealSql;
     }
 
     @Override

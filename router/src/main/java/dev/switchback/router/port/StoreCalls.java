@@ -53,6 +53,11 @@ record StoreCalls(String dataset) {
         return "SELECT * FROM " + function("seal(" + gaps + ", $1)");
     }
 
+    String sealNotifying(long gaps) {
+        return "SELECT sealed.* FROM " + function("note_notifying()") + " noted, " + function("seal(" + gaps + ", $1)")
+                + " sealed";
+    }
+
     String doubt(long transaction) {
         return "SELECT " + function("doubt(" + transaction + ")");
     }

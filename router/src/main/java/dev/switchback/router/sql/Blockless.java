@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param entry it holds for this one alone, whose gate has just been passed
  * @param before of a procedure: what {@link Entry.AroundProcedure#before} gave, if the store has that
  */
-record Blockless(Entry entry, @Nullable Answer before) {
+record Blockless(Entry entry, boolean isProcedure, @Nullable Answer before) {
     static final Diagnostic REFUSAL = PortErrors.of(
             SqlState.FEATURE_NOT_SUPPORTED,
             "from cutover until contract a statement that commits by itself cannot run, since a rollback would lose"

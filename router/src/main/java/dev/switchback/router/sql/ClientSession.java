@@ -275,7 +275,9 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Server
             server.cut(Upstream.Loss.SILENT);
         } else {
             seat.forgetEntry(false);
-            if (isIdle() && mayMoveNow) {
+            // One that cannot follow ends at once, since the next store keeps its advisory locks from others until
+            // then.
+            if (isIdle() && (mayMoveNow || carried.anchor() != null)) {
                 conversation.pause();
                 seat.find(false, conversation::resume, _ -> conversation.resume());
             }

@@ -260,6 +260,8 @@ final class ClueScan {
         } else if ((token.is("fetch") || token.is("move"))
                 && BY_NUMBER.matcher(wordsAfter(token)).lookingAt()) {
             clues.noteFetchByNumber();
+        } else if (token.is("notify")) {
+            clues.noteNotify();
         } else if (token.is("show") || token.is("reset")) {
             Matcher name = NAME.matcher(wordsAfter(token));
             if (name.matches()) {
@@ -327,6 +329,8 @@ final class ClueScan {
         } else if (function.equals("setseed") && routine.wasCalled) {
             changes = true;
             clues.noteSeed();
+        } else if (function.equals("pg_notify")) {
+            clues.noteNotify();
         } else if (function.equals("current_setting")) {
             seeMention(arguments(argumentsStart).getFirst());
         } else if (function.startsWith("pg_")

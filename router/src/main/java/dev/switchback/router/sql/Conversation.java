@@ -243,10 +243,17 @@ final class Conversation implements Transactions.Host {
             });
             return;
         }
-        eager = true;
-        if (transaction != null) {
-            transaction.server.hurry();
+        if (transaction == null) {
+            eager = true;
+            return;
         }
+        transaction.server.hurry();
+        pause();
+        eager = false;
+        transactions.checkNeighbours(transaction, () -> {
+            eager = true;
+            resume();
+        });
     }
 
     /** What is too large to keep cannot be sent again, so it is not sent before the gate has been passed. */
@@ -420,6 +427,7 @@ final class Conversation implements Transactions.Host {
         Upstream server = transaction.server;
         transaction.hasRun |= kind.mayTouchRows();
         transaction.hasUncheckedReads |= kind.mayTouchRows();
+        transaction.mayNotify = carried.clues().notifies();
         transaction.mayHaveMissedRows |= kind.mayTouchRows();
         transaction.ranMoreThanQueries |= kind != Kind.READ || statement.callsFunction();
         transaction.hasSnapshot |=
@@ -462,6 +470,7 @@ final class Conversation implements Transactions.Host {
             }
             case Backend.DATA_ROW, Backend.COPY_DATA, Backend.FUNCTION_RESULT -> {
                 if (!midResult && transaction != null && transaction.hasRun) {
+                    transaction.hasUncheckedRows = true;
                     transaction.clearance.noteResult();
                 }
                 midResult = true;
@@ -489,6 +498,7 @@ final class Conversation implements Transactions.Host {
         if (transaction != null && !midResult && transaction.hasRun) {
             // That there is no row tells as much as a row does.
             if (tag.equals("SELECT 0") || tag.equals("FETCH 0")) {
+                transaction.hasUncheckedRows = true;
                 transaction.clearance.noteResult();
             } else {
                 transaction.clearance.noteCount();
@@ -504,6 +514,7 @@ final class Conversation implements Transactions.Host {
         if (!transactions.takes(error)) {
             Transaction transaction = transactions.current();
             if (transaction != null && transaction.hasRun) {
+                OtherCopies.withholdAfterError(transaction, replies);
                 transaction.clearance.noteResult();
             }
             report(error);

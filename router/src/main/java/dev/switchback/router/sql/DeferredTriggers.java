@@ -16,9 +16,6 @@ final class DeferredTriggers {
     private static final String ALL = "SET CONSTRAINTS ALL IMMEDIATE";
     private static final String IN_TURNS = SqlFile.named("fire_in_turns.sql");
 
-    /** An error's context quotes the statements that it came from, in any language. */
-    private static final Pattern INSIDE_A_WRITE = Pattern.compile("(?i)\\b(?:insert|update|delete|merge)\\b");
-
     /** A conflict, a lack of resources, a timeout or a cancel. */
     private static final Pattern NO_RULES = Pattern.compile("(?:40|5).*");
 
@@ -60,11 +57,12 @@ final class DeferredTriggers {
         return failure;
     }
 
+    /** A context of one line is the trigger's own error. A further one is a statement of the trigger's, which may have written. */
     boolean wasTooEarly() {
         return mayTakeTurns
                 && !inTurns
                 && failure != null
                 && !NO_RULES.matcher(failure.code()).matches()
-                && INSIDE_A_WRITE.matcher(failure.context()).find();
+                && failure.context().lines().count() > 1;
     }
 }

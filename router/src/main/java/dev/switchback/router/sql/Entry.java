@@ -124,15 +124,7 @@ public interface Entry {
     /** In {@link Mode#NEW}: whether the old store was still the new one's mirror at some moment after this call. */
     CompletableFuture<Boolean> vouch();
 
-    /**
-     * Null unless another dataset is moving to this database. It fails if the open transaction has used that one's tables while they are
-     * only a copy, and otherwise gives one text. It takes a snapshot.
-     */
-    @Nullable
-    String copiesReadSql();
-
-    /** As {@link #vouch}, for what that text names. */
-    CompletableFuture<Boolean> vouchForCopies(String read);
+    Neighbourhood neighbours();
 
     /** In {@link Mode#NEW}: waits until no commit that has lost its holder is unfinished, or fails. It takes a snapshot. */
     String outwaitOrphansSql();
@@ -144,7 +136,7 @@ public interface Entry {
     boolean firesInTurns();
 
     /** In {@link Mode#NEW}: the transaction's last statement. It gives one row for {@link #sealed}. */
-    String sealSql();
+    String sealSql(boolean mayNotify);
 
     /** That statement's one parameter. It is a secret, and a client can read the text of its session's statements. */
     String sealPass();

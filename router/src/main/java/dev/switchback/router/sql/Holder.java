@@ -56,7 +56,7 @@ final class Holder {
 
     private void seal(DeferredTriggers deferred) {
         deferred.fire();
-        Answer seal = server.run(transaction.entry.sealSql(), transaction.entry.sealPass());
+        Answer seal = server.run(transaction.entry.sealSql(transaction.mayNotify), transaction.entry.sealPass());
         ending.afterStatements(() -> {
             Diagnostic violation = deferred.failure();
             Diagnostic refusal = seal.failure();

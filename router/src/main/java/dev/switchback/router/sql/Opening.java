@@ -86,6 +86,10 @@ final class Opening {
         if (transaction.isWatched) {
             Alibi.preferIndexes(server, failed);
         }
+        if (entry.neighbours().mayHaveCopy()) {
+            // Only a session's own scans can be asked about. See OtherCopies.
+            server.run("SET LOCAL max_parallel_workers = 0").onFailure(failed);
+        }
         if (letsGo) {
             server.run("SAVEPOINT switchback").onFailure(failed);
         }

@@ -30,6 +30,7 @@ final class SessionClues {
     private int heldBytes;
     private boolean untraceable;
     private boolean hasSeed;
+    private boolean notifies;
     private boolean hasUnnamedCall;
     private boolean hasDynamicSql;
     private boolean fetchesByNumber;
@@ -79,6 +80,14 @@ final class SessionClues {
 
     int heldBytes() {
         return heldBytes;
+    }
+
+    boolean notifies() {
+        return notifies;
+    }
+
+    void noteNotify() {
+        notifies = true;
     }
 
     void noteSeed() {

@@ -43,9 +43,10 @@ final class TableNumbers {
     private long highestShown;
     private boolean hasChangedServer;
 
-    /** Any other client may put such a number into SQL of its own. */
+    /** Any other client may put such a number into SQL of its own. R2DBC sends the same keys, with the encoding in lower case. */
     TableNumbers(Map<String, String> login) {
-        isPgjdbc = login.keySet().containsAll(List.of("DateStyle", "TimeZone", "client_encoding"));
+        isPgjdbc = login.keySet().containsAll(List.of("DateStyle", "TimeZone"))
+                && "UTF8".equals(login.get("client_encoding"));
     }
 
     boolean areWatched() {

@@ -66,6 +66,11 @@ final class Transaction {
     /** See {@link OtherCopies}. */
     boolean hasUncheckedReads;
 
+    boolean hasUncheckedRows;
+
+    /** Its session's own SQL has had a NOTIFY. */
+    boolean mayNotify;
+
     /** See {@link RewrittenTables}. */
     boolean mayHaveMissedRows;
 

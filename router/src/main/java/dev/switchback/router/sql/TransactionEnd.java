@@ -322,12 +322,19 @@ final class TransactionEnd {
      * Whatever its error, a statement that ran in no block may have committed part of its work, and its session may not have heard that the
      * wait for a standby was cancelled. So one more commit follows, whose wait covers those. The server is quiet.
      */
-    void followBlockless(@Nullable Answer before) {
+    void followBlockless(Blockless leave) {
+        Answer before = leave.before();
         List<Answer> steps = new ArrayList<>(4);
         steps.add(server.run("BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE"));
         String confirms = transaction.standbysMayLackIt ? null : transaction.entry.beforeCommitSql(true);
         if (confirms != null) {
             steps.add(server.run(confirms));
+        }
+        String askNeighbours =
+                leave.isProcedure() ? transaction.entry.neighbours().readSql() : null;
+        Answer neighbours = askNeighbours == null ? null : server.run(askNeighbours);
+        if (neighbours != null) {
+            steps.add(neighbours);
         }
         Entry.AroundProcedure around = transaction.entry.aroundProcedure();
         if (around != null && before != null) {
@@ -343,7 +350,16 @@ final class TransactionEnd {
             if (server.status() != Backend.IDLE) {
                 server.run(ROLLBACK);
             }
-            server.whenQuiet(() -> ended(COMMIT));
+            server.whenQuiet(() -> {
+                if (neighbours == null || !neighbours.succeeded()) {
+                    ended(COMMIT);
+                    return;
+                }
+                OtherCopies.vouch(transaction, neighbours, true, () -> ended(COMMIT), refusal -> {
+                    withdraw(PortErrors.unknownOutcome(refusal.message()));
+                    ended(COMMIT);
+                });
+            });
         });
     }
 

@@ -205,15 +205,21 @@ final class Transactions {
         }
         Upstream server = transaction.server;
         host.pause();
+        Neighbourhood neighbours = transaction.entry.neighbours();
+        String askNeighbours = neighbours.readSql();
+        Answer read = askNeighbours == null ? null : server.run(askNeighbours).onFailure(host::report);
         search.ask(server, mayCommit -> {
-            if (!mayCommit || replies.hasFailed()) {
+            if (read != null && read.succeeded() && neighbours.hasCopy(read.text())) {
+                transaction.refusalToCommit = OtherCopies.NO_COMMITS;
+            }
+            if (!mayCommit || replies.hasFailed() || transaction.refusalToCommit != null) {
                 transaction.hasBound = true;
                 host.resume();
                 return;
             }
             rollBack(transaction, () -> {
                 Entry.AroundProcedure around = transaction.entry.aroundProcedure();
-                blockless = new Blockless(transaction.entry, around == null ? null : server.run(around.before()));
+                blockless = new Blockless(transaction.entry, true, around == null ? null : server.run(around.before()));
                 server.whenQuiet(host::resume);
             });
         });
@@ -237,7 +243,7 @@ final class Transactions {
         if (transaction.mode() == Entry.Mode.NEW && !Blockless.isUpkeep(error)) {
             host.report(Blockless.REFUSAL);
         } else {
-            blockless = new Blockless(transaction.entry, null);
+            blockless = new Blockless(transaction.entry, false, null);
             startOver();
         }
         return true;
@@ -389,7 +395,7 @@ final class Transactions {
             blockless = null;
             TransactionEnd ending = ending(transaction, false, then, _ -> then.run());
             if (leave != null && transaction.hasRun) {
-                ending.followBlockless(leave.before());
+                ending.followBlockless(leave);
             } else {
                 ending.ended(TransactionEnd.COMMIT);
             }
@@ -424,6 +430,15 @@ final class Transactions {
             } else {
                 ending(transaction, ofSimpleQuery, rollBack, _ -> then.run()).commit();
             }
+        }
+    }
+
+    /** For a client that asks for its replies in the middle of a request. */
+    void checkNeighbours(Transaction transaction, Runnable then) {
+        if (transaction.stage == Stage.OPEN && transaction.hasSnapshot) {
+            OtherCopies.check(transaction, replies, then, then, refusal -> withdraw(transaction, refusal, then));
+        } else {
+            then.run();
         }
     }
 

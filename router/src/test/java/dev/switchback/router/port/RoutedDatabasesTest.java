@@ -16,6 +16,7 @@ import dev.switchback.protocol.data.Verdict;
 import dev.switchback.router.sql.Database;
 import dev.switchback.router.sql.Destination;
 import dev.switchback.router.sql.Entry;
+import dev.switchback.router.sql.Neighbourhood;
 import dev.switchback.router.sql.SqlRefusal;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
@@ -103,19 +104,68 @@ class RoutedDatabasesTest {
     }
 
     @Test
-    void aSessionAsksAboutOtherCopiesUntilItsStoreKnowsOfNoneAndAgainWhenAMoveEnds() {
-        cluster.watchers.forEach(Runnable::run);
-        Entry entry = enter("orders.0of2", true, true);
-        assertThat(entry.copiesReadSql()).contains("copies_read('{}')");
-        entry.vouchForCopies("{\"links\": {\"left\": []}}").join();
-        assertThat(entry.copiesReadSql()).isNotNull();
-        entry.vouchForCopies("{\"links\": {}}").join();
-        assertThat(entry.copiesReadSql()).isNull();
+    void aSessionAsksAboutOtherCopiesUntilItsStoreKnowsOfNone() {
+        Neighbourhood neighbours = enter("orders.0of2", true, true).neighbours();
+        assertThat(neighbours.readSql()).contains("copies_read('{}')");
+        neighbours.vouch("{\"links\": {\"left\": []}}", false).join();
+        assertThat(neighbours.readSql()).isNotNull();
+        assertThat(neighbours.mayHaveCopy()).isTrue();
+        neighbours.vouch("{\"links\": {}}", false).join();
+        assertThat(neighbours.readSql()).isNull();
+        assertThat(neighbours.mayHaveCopy()).isFalse();
+    }
 
-        cluster.slicing = FakeCluster.slicing(2);
-        cluster.watchers.forEach(Runnable::run);
+    /** The routes show no move at its address, which may be another name of one that they do show. */
+    @Test
+    void itAsksWhileAnyMoveStartsAndAgainAtEachStepAndAtTheEnd() {
+        cluster.epoch = new Epoch(1);
+        Neighbourhood neighbours = neighboursAt("another-name");
+        neighbours.vouch("{\"links\": {}}", false).join();
+        assertThat(neighbours.readSql()).isNotNull();
 
-        assertThat(entry.copiesReadSql()).isNotNull();
+        for (Runnable step : List.<Runnable>of(
+                () -> cluster.epoch = new Epoch(2),
+                () -> cluster.epoch = new Epoch(3),
+                () -> cluster.slicing = FakeCluster.slicing(2))) {
+            step.run();
+            cluster.watchers.forEach(Runnable::run);
+            assertThat(neighbours.readSql()).isNotNull();
+            neighbours.vouch("{\"links\": {}}", false).join();
+            assertThat(neighbours.readSql()).isNull();
+        }
+    }
+
+    @Test
+    void inAnotherDatasetsOldStoreWhatItHasReadMustSettle() {
+        Neighbourhood neighbours = neighboursAt("one");
+        String read = """
+                {"links": {}, "mirrors": {"orders": {"layout": 1, "links": [{"link": 0, "epochs": [5]}], "unsettled": %s}}}""";
+        assertThat(neighbours.readSql()).contains("copies_read('{\"orders\"}')");
+        assertThat(neighbours.mayHaveCopy()).isFalse();
+        assertThat(neighbours.vouch(read.formatted(false), false)).isCompletedWithValue(true);
+
+        CompletableFuture<Boolean> settled = neighbours.vouch(read.formatted(true), false);
+        assertThat(settled).isNotDone();
+        assertThat(((SettleRequest) cluster.serve()).dataset()).isEqualTo("orders");
+        assertThat(settled).isCompletedWithValue(true);
+
+        CompletableFuture<Boolean> refused = neighbours.vouch(read.formatted(false), true);
+        cluster.fail(409, SettleRequest.MIRROR_DOWN);
+        assertThat(refusalOf(refused)).isEqualTo("40001");
+    }
+
+    private Neighbourhood neighboursAt(String host) {
+        Destinations destinations = new Destinations(Map.of());
+        return new RoutedNeighbourhood(
+                "payroll",
+                new Destination.Server(List.of(new Destination.Host(host, 5432)), "my shop", "", ""),
+                false,
+                new RoutedDatabases.Shared(
+                        cluster,
+                        destinations,
+                        new Settlements(cluster),
+                        new LinkQuestions(cluster),
+                        new Neighbours(cluster, destinations)));
     }
 
     @Test
@@ -238,6 +288,7 @@ class RoutedDatabasesTest {
                 false,
                 old ? OLD : NEW,
                 old,
+                true,
                 true,
                 true,
                 false,

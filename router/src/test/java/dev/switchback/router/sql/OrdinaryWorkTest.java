@@ -11,6 +11,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -182,5 +183,43 @@ class OrdinaryWorkTest extends PortFixture {
             assertThat(client.ask("INSERT INTO notes VALUES (2)")).isEqualTo("N:00000 E:23514 Z:I");
         }
         assertThat(store.texts("TABLE ledger")).containsExactly("1", "-1");
+    }
+
+    @Test
+    void alsoIfItWritesThroughAFunctionInSql() {
+        store.execute("""
+                CREATE TABLE parents (id int PRIMARY KEY);
+                CREATE TABLE children (parent int REFERENCES parents INITIALLY DEFERRED);
+                CREATE FUNCTION add_child(id int) RETURNS void LANGUAGE sql AS 'INSERT INTO children VALUES (id)';
+                CREATE FUNCTION add_both() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+                  PERFORM add_child(NEW.id); INSERT INTO parents VALUES (NEW.id); RETURN NULL;
+                END $$;
+                CREATE CONSTRAINT TRIGGER add_both AFTER INSERT ON notes INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION add_both()""");
+        router.firesInTurns = true;
+        store.turn("NEW");
+        try (RawClient client = client()) {
+            assertThat(client.ask("INSERT INTO notes VALUES (1)")).isEqualTo("C:INSERT 0 1 Z:I");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"UTF8, true", "utf8, false"})
+    void r2dbcIsNotTakenForPgjdbc(String encoding, boolean isPgjdbc) {
+        Map<String, String> login = Map.of("client_encoding", encoding, "DateStyle", "ISO", "TimeZone", "UTC");
+
+        assertThat(new TableNumbers(login).areWatched()).isEqualTo(isPgjdbc);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"NOTIFY jobs", "SELECT pg_catalog.pg_notify('jobs', '')", "DO $$ BEGIN NOTIFY jobs; END $$"})
+    void theStoreIsToldOfAWriterThatNotifies(String sql) {
+        store.turn("NEW");
+        try (RawClient client = client()) {
+            client.ask("INSERT INTO notes VALUES (1)");
+            assertThat(router.calls).doesNotContain("sealNotifying");
+            client.ask("DELETE FROM notes; " + sql);
+            assertThat(router.calls).contains("sealNotifying");
+        }
     }
 }

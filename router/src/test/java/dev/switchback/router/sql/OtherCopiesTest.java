@@ -19,6 +19,7 @@ class OtherCopiesTest extends PortFixture {
                   RETURN '';
                 END $$""");
         router.copiesReadSql = "SELECT copies_read()";
+        router.hasCopy = true;
     }
 
     @ParameterizedTest
@@ -40,6 +41,64 @@ class OtherCopiesTest extends PortFixture {
             client.ask("INSERT INTO notes VALUES (2)");
         }
         assertThat(store.ids()).containsExactly("2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "BEGIN"})
+    void norBeforeAnErrorNorAtAFlush(String before) {
+        try (RawClient client = client()) {
+            client.ask(before);
+            assertThat(client.ask("TABLE copied; SELECT 1 / 0"))
+                    .contains("22012")
+                    .doesNotContain("stale");
+
+            client.ask("ROLLBACK;" + before);
+            assertThat(client.send(RawClient.run("TABLE copied").andThen(RawClient.FLUSH))
+                            .readUntil('E'))
+                    .endsWith("SB421")
+                    .doesNotContain("stale");
+            client.send(RawClient.SYNC).read();
+
+            client.ask("ROLLBACK;" + before);
+            assertThat(client.send(RawClient.run("SELECT 'own'").andThen(RawClient.FLUSH))
+                            .readUntil('C'))
+                    .isEqualTo("1 2 D:own C:SELECT 1");
+        }
+    }
+
+    @Test
+    void norStoredByARequestThatFailsUnderASavepoint() {
+        try (RawClient client = client()) {
+            client.ask("BEGIN; INSERT INTO notes SELECT 1, pay FROM copied; SAVEPOINT a; SELECT 1 / 0");
+            client.ask("ROLLBACK TO a");
+            client.ask("COMMIT");
+        }
+        assertThat(store.ids()).isEmpty();
+    }
+
+    @Test
+    void norByAProcedureThatCommits() {
+        String procedure = "DO $$ BEGIN INSERT INTO notes SELECT 1, pay FROM copied; COMMIT; END $$";
+        try (RawClient client = client()) {
+            assertThat(client.ask(procedure)).isEqualTo("E:0A000 Z:I");
+            assertThat(client.ask("DO $$ BEGIN IF false THEN COMMIT; END IF; END $$"))
+                    .isEqualTo("C:DO Z:I");
+            assertThat(client.ask("SHOW max_parallel_workers; SELECT")).startsWith("T D:0 ");
+        }
+        assertThat(store.ids()).isEmpty();
+    }
+
+    @Test
+    void inAnOldStoreSuchAProcedureIsAcknowledgedOnceAllThatItMayHaveReadHasSettled() throws InterruptedException {
+        router.hasCopy = false;
+        try (RawClient client = client()) {
+            assertThat(client.ask("CALL in_steps(1)")).endsWith("C:CALL Z:I");
+
+            router.hold("vouchForAllCopies");
+            client.send(RawClient.query("CALL in_steps(2)"));
+            router.awaitHeld("vouchForAllCopies").complete(false);
+            assertThat(client.read()).endsWith("E:08007 Z:I");
+        }
     }
 
     @Test

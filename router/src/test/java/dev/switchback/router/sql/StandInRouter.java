@@ -17,7 +17,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** The rest of a router, with one database {@code notes}. Its calls succeed at once, but for those that a test holds. */
-final class StandInRouter implements Databases, Database, Room, Roster {
+final class StandInRouter implements Databases, Database, Room, Roster, Neighbourhood {
     final List<String> calls = new CopyOnWriteArrayList<>();
     final AtomicLong usedBytes = new AtomicLong();
     final List<SqlPort> peers = new CopyOnWriteArrayList<>();
@@ -30,6 +30,7 @@ final class StandInRouter implements Databases, Database, Room, Roster {
     volatile long lostCommits;
     volatile int parcelBytes;
     volatile String copiesReadSql;
+    volatile boolean hasCopy;
     volatile String beforeCommitSql = "SELECT true";
     volatile Entry.AroundProcedure aroundProcedure;
     volatile String outwaitOrphansSql = "SELECT";
@@ -146,6 +147,26 @@ final class StandInRouter implements Databases, Database, Room, Roster {
                 peers.stream().map(peer -> peer.cancel(key)).toArray(CompletableFuture<?>[]::new));
     }
 
+    @Override
+    public String readSql() {
+        return copiesReadSql;
+    }
+
+    @Override
+    public boolean mayHaveCopy() {
+        return hasCopy;
+    }
+
+    @Override
+    public boolean hasCopy(String read) {
+        return hasCopy;
+    }
+
+    @Override
+    public CompletableFuture<Boolean> vouch(String read, boolean mayHaveReadAll) {
+        return call(mayHaveReadAll ? "vouchForAllCopies" : "vouchForCopies", true);
+    }
+
     private final class StandInEntry implements Entry {
         private final String gate;
         private final Mode mode;
@@ -242,13 +263,8 @@ final class StandInRouter implements Databases, Database, Room, Roster {
         }
 
         @Override
-        public String copiesReadSql() {
-            return copiesReadSql;
-        }
-
-        @Override
-        public CompletableFuture<Boolean> vouchForCopies(String read) {
-            return call("vouchForCopies", true);
+        public Neighbourhood neighbours() {
+            return StandInRouter.this;
         }
 
         @Override
@@ -267,7 +283,10 @@ final class StandInRouter implements Databases, Database, Room, Roster {
         }
 
         @Override
-        public String sealSql() {
+        public String sealSql(boolean mayNotify) {
+            if (mayNotify) {
+                calls.add("sealNotifying");
+            }
             return "SELECT pg_current_xact_id_if_assigned()::text, repeat('x', " + parcelBytes
                     + ") WHERE $1::text = 'se' || 'cret'";
         }

@@ -1,12 +1,15 @@
 package dev.switchback.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.data.Verdict;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A deferred trigger posts two lines to a ledger that stays behind, and a deferred rule wants them to balance. */
 class DeferredRulesTest {
@@ -48,6 +51,48 @@ class DeferredRulesTest {
                         .alter("CREATE FUNCTION writer() RETURNS xid LANGUAGE sql AS 'SELECT xmin FROM notes'");
                 assertThat(session.enter().get("fires_in_turns").asBoolean()).isFalse();
             }
+        }
+    }
+
+    @Test
+    void soDoesAKeyIfTheTriggerWritesThroughAFunctionInSql() throws SQLException {
+        String schema = """
+                CREATE TABLE payments (id int PRIMARY KEY, cents int);
+                CREATE TABLE parents (id int PRIMARY KEY);
+                CREATE TABLE children (parent int REFERENCES parents INITIALLY DEFERRED);
+                CREATE FUNCTION add_child(id int) RETURNS void LANGUAGE sql AS 'INSERT INTO children VALUES (id)';
+                CREATE FUNCTION add_both() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+                  PERFORM add_child(NEW.id); INSERT INTO parents VALUES (NEW.id); RETURN NULL;
+                END $$;
+                CREATE CONSTRAINT TRIGGER add_both AFTER INSERT ON payments INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION add_both()""";
+        try (MoveRig rig = new MoveRig(schema, Json.MAPPER.readTree("{\"payments\": [\"id\"]}"))) {
+            Rig.served(rig.send(Operation.Kind.PUT, "1", "{\"cents\": 5}"));
+
+            assertThat(rig.old.texts("TABLE children")).containsExactly("1");
+        }
+    }
+
+    /** The block that has locked the table waits for that write to settle, so the two would wait for each other. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void whatADeferredTriggerWroteAtThePortIsCarriedThoughItsTableHasBeenLockedSince() throws SQLException {
+        String schema = """
+                CREATE TABLE pay (id int PRIMARY KEY, n int, seen int); INSERT INTO pay VALUES (1, 0, 0);
+                CREATE FUNCTION late() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE pay SET seen = seen + 1; RETURN NULL; END';
+                CREATE CONSTRAINT TRIGGER late AFTER UPDATE OF n ON pay INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION late()""";
+        try (MoveRig rig = MoveRig.ofGroup(schema).start().fill();
+                PortSession writer = new PortSession(rig.old, "main");
+                PortSession locker = new PortSession(rig.old.connectOwner(), "main", Fixtures.DATASET)) {
+            rig.stopAgent();
+            writer.begin().run("UPDATE pay SET n = 1").call("before_commit()");
+            writer.run("COMMIT");
+            locker.begin().run("LOCK pay");
+
+            assertThatCode(() -> rig.side(false)
+                            .outbox()
+                            .land(rig.side(true).outbox().take(List.of()).parcel()))
+                    .doesNotThrowAnyException();
+            assertThat(rig.next.getFirst().texts("SELECT seen FROM pay")).containsExactly("1");
         }
     }
 }

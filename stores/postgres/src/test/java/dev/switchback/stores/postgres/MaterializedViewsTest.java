@@ -11,6 +11,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -177,6 +179,29 @@ class MaterializedViewsTest {
     }
 
     @Test
+    void howeverManyViewsTheReportReads() throws SQLException {
+        List<String> views = IntStream.range(10, 22).mapToObj(n -> "v" + n).toList();
+        rig.close();
+        rig = MoveRig.ofGroup("CREATE TABLE team (id int PRIMARY KEY);"
+                + views.stream()
+                        .map(view -> "CREATE MATERIALIZED VIEW " + view + " AS SELECT count(*) FROM team;")
+                        .collect(Collectors.joining()));
+        rig.start().fill().cutOver().stopAgent();
+
+        try (Connection report = rig.old.connectOwner()) {
+            Database.execute(report, "BEGIN; SELECT FROM " + String.join(", ", views));
+            rig.beginDetach(false).startAgent().awaitRoutes();
+
+            for (String view : views) {
+                assertThatThrownBy(() -> rig.old.alter("SET LOCAL lock_timeout = 1; SELECT FROM " + view), view)
+                        .hasFieldOrPropertyWithValue("SQLState", "55P03");
+            }
+        }
+
+        rig.awaitFacts(facts -> facts.move().alone());
+    }
+
+    @Test
     void aDetachDoesNotWaitForALongOne() throws SQLException {
         refreshUnseen("SELECT");
         try (Connection slowing = rig.old.connectApplication()) {
@@ -198,6 +223,7 @@ class MaterializedViewsTest {
                 .startAgent()
                 .awaitRoutes()
                 .awaitWaiting("cannot refresh the materialized view public.summed");
+        assertThatThrownBy(() -> rig.old.texts("TABLE summed")).hasMessageContaining("has not been populated");
         rig.old.alter("UPDATE team SET note = '5'");
 
         rig.awaitFacts(facts -> facts.move().alone());

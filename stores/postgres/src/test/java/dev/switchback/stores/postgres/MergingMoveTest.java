@@ -101,7 +101,9 @@ class MergingMoveTest {
             rig.startAgent().rollBack();
 
             String nothingRead = "{\"links\": {\"" + Fixtures.DATASET + "\": []}}";
-            assertThat(guest.run("BEGIN; ANALYZE people; LOCK people").call(copiesRead))
+            assertThat(guest.run("SET max_parallel_workers = 0")
+                            .run("BEGIN; ANALYZE people; LOCK people IN ACCESS SHARE MODE")
+                            .call(copiesRead))
                     .isEqualTo(nothingRead);
             for (String read : List.of(
                     "TABLE people",
@@ -142,7 +144,7 @@ class MergingMoveTest {
 
             rig.readmit().awaitRoutes();
 
-            assertThat(guest.run("BEGIN; TABLE people").call(copiesRead)).isEqualTo("{\"links\": {}}");
+            assertThat(guest.run("BEGIN; TABLE people").call(copiesRead)).startsWith("{\"links\": {},");
         }
     }
 

@@ -15,7 +15,6 @@ class MoveShortfallsTest {
             CREATE TABLE notes (id int PRIMARY KEY, body text); INSERT INTO notes VALUES (1, '')""";
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void parallelWorkersReadNoOtherDatasetsCopy() throws SQLException {
         try (MoveRig rig = listed().start().fill();
                 PortSession guest = new PortSession(rig.next.getFirst(), "next")) {

@@ -17,11 +17,11 @@ import org.junit.jupiter.api.Test;
 class NamedStoreTest {
 
     private static final SqlTemplate NAMES = Names.of(Fixtures.DATASET).template();
+    private static final String SCHEMA = "CREATE TABLE jobs (id integer PRIMARY KEY); CREATE TABLE staying ()";
+    private static final String COPIES_READ = "copies_read('{" + Fixtures.DATASET + "}')";
 
     private static MoveRig moving() throws SQLException {
-        return new MoveRig(
-                        "CREATE TABLE jobs (id integer PRIMARY KEY); CREATE TABLE staying ()",
-                        Json.MAPPER.readTree("{\"jobs\": [\"id\"]}"))
+        return new MoveRig(SCHEMA, Json.MAPPER.readTree("{\"jobs\": [\"id\"]}"))
                 .start()
                 .fill();
     }
@@ -44,6 +44,33 @@ class NamedStoreTest {
     }
 
     @Test
+    void anotherDatasetsSessionIsToldThatItHasReadAWriteWithOneCopy() throws SQLException {
+        try (MoveRig rig = moving();
+                PortSession guest = new PortSession(rig.old, "main")) {
+            rig.stopAgent();
+            rig.old.write("INSERT INTO jobs VALUES (1)");
+
+            assertThat(guest.run("BEGIN; TABLE staying").call(COPIES_READ)).contains("\"unsettled\": false");
+            assertThat(guest.run("TABLE jobs").call(COPIES_READ)).contains("\"unsettled\": true", "\"epochs\"");
+        }
+    }
+
+    @Test
+    void norDoesItReadADiskFromBeforeTheMove() throws SQLException {
+        try (MoveRig rig = new MoveRig(SCHEMA, Json.MAPPER.readTree("{\"jobs\": [\"id\"]}"));
+                PortSession guest = new PortSession(rig.old, "main")) {
+            guest.run("BEGIN; TABLE jobs").call(COPIES_READ);
+            guest.run("SELECT pg_stat_force_next_flush(); COMMIT");
+            rig.stopAgent();
+            rig.forgetTheOldRun();
+
+            guest.run("BEGIN; TABLE staying").call(COPIES_READ);
+            assertThatThrownBy(() -> guest.run("TABLE jobs").call(COPIES_READ))
+                    .hasFieldOrPropertyWithValue("SQLState", "SB421");
+        }
+    }
+
+    @Test
     void aListWaitsWhileOnlyOneStoreHasAnAmendment() throws SQLException {
         try (MoveRig rig = moving().cutOver()) {
             rig.next.getFirst().alter("ALTER TABLE jobs ADD note text");
@@ -55,6 +82,33 @@ class NamedStoreTest {
                     .asString()
                     .contains("amendment");
             assertThat(rig.verify().records()).isEmpty();
+        }
+    }
+
+    @Test
+    void aSilentNewStoreRefusesOnlyAReadThatMayShowWhatItLacks() throws SQLException {
+        String mustWait = NAMES.fill("""
+                SELECT concat(n, ${sql}.unsettled('{0}'), ${sql}.met_unsettled_table('{0}'))
+                FROM (SELECT count(*) FROM jobs) read(n)""");
+        try (MoveRig rig = moving().cutOver();
+                Connection paused = rig.next.getFirst().connectApplication()) {
+            assertThat(rig.old.texts(mustWait)).containsExactly("0ff");
+            rig.stopAgent();
+            rig.begin(paused, "INSERT INTO jobs VALUES (1)").seal().land();
+            rig.next.getFirst().alterAsSuperuser("""
+                    DO $$ BEGIN EXECUTE format('ALTER DATABASE %I CONNECTION LIMIT 0', current_database()); END $$""");
+            try {
+                rig.next.getFirst().alterAsSuperuser("""
+                        SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity
+                        WHERE datname = current_database() AND application_name = 'switchback'""");
+                rig.startAgent();
+
+                assertThat(rig.old.texts(mustWait)).containsExactly("1tt");
+                assertThat(rig.settleRead()).isInstanceOf(DataReply.Failed.class);
+            } finally {
+                rig.next.getFirst().alterAsSuperuser("""
+                        DO $$ BEGIN EXECUTE format('ALTER DATABASE %I CONNECTION LIMIT -1', current_database()); END $$""");
+            }
         }
     }
 

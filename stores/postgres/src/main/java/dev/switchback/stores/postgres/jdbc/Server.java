@@ -66,6 +66,8 @@ public final class Server implements AutoCloseable {
     private final Pings pings;
     private final SilentSessions silentSessions;
     private final UnclaimedSessions unclaimedSessions;
+    private final PortClaims routers;
+    private final KeptLocks keptLocks;
     private final LostCalls lostCalls;
     private final Scout scout;
     private final ReservedConnection reservedConnection;
@@ -111,6 +113,8 @@ public final class Server implements AutoCloseable {
                 : pool(direct, BACKGROUND_CONNECTIONS, Duration.ZERO, Duration.ofSeconds(30));
         pings = new Pings(pool(url, PING_CONNECTIONS, Duration.ofSeconds(10), Duration.ofMinutes(10)));
         unclaimedSessions = new UnclaimedSessions(this::briefUnconfirmed, routers);
+        this.routers = routers;
+        keptLocks = new KeptLocks(this::apart);
         silentSessions = new SilentSessions(this::briefUnconfirmed, unclaimedSessions);
         reservedConnection = new ReservedConnection(courier);
         lostCalls = new LostCalls(pings::session, Duration.ofSeconds(1));
@@ -130,6 +134,8 @@ public final class Server implements AutoCloseable {
         pings = whole.pings;
         silentSessions = whole.silentSessions;
         unclaimedSessions = whole.unclaimedSessions;
+        routers = whole.routers;
+        keptLocks = whole.keptLocks;
         lostCalls = whole.lostCalls;
         scout = whole.scout;
         reservedConnection = whole.reservedConnection;
@@ -203,6 +209,25 @@ public final class Server implements AutoCloseable {
 
     public Session background() {
         return borrow(background);
+    }
+
+    /** A connection of its own, for a session that stays for as long as one of the application's does. */
+    public Session apart() {
+        requireSslMode(background);
+        try {
+            return lostCalls.watch(open(background.connectionApart(Map.of()), true));
+        } catch (SQLException e) {
+            throw unreachable(e);
+        }
+    }
+
+    /** See {@link KeptLocks}. */
+    public void keepLocksOf(Server before) {
+        keptLocks.keepThoseOf(before::briefUnconfirmed);
+    }
+
+    public PortClaims routers() {
+        return routers;
     }
 
     /**

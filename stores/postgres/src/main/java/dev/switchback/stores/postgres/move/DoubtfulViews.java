@@ -3,6 +3,7 @@ package dev.switchback.stores.postgres.move;
 import dev.switchback.stores.api.MaterializedViews;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.jdbc.Heartbeat;
+import dev.switchback.stores.postgres.jdbc.Server;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.time.Duration;
@@ -21,8 +22,8 @@ import java.util.concurrent.locks.LockSupport;
  */
 final class DoubtfulViews implements MaterializedViews.Doubtful {
 
-    /** Half of the pool. Any further views get their turn in a later round. */
-    private static final int MOST_SESSIONS = 8;
+    /** Half of the pool. Any further sessions log in by themselves, and are no more than the views that are being read. */
+    private static final int POOLED_SESSIONS = 8;
 
     private static final Duration BETWEEN_GLANCES = Duration.ofMillis(5);
 
@@ -46,7 +47,7 @@ final class DoubtfulViews implements MaterializedViews.Doubtful {
         DoubtfulViews held = new DoubtfulViews(views);
         try (Session asking = views.datasetShard().server().brief()) {
             Iterator<String> doubtful = asking.texts(views.query("doubtful")).iterator();
-            while (doubtful.hasNext() && held.places.size() < MOST_SESSIONS) {
+            while (doubtful.hasNext()) {
                 held.holdInOneSession(doubtful, asking);
             }
         } catch (StoreException e) {
@@ -71,7 +72,8 @@ final class DoubtfulViews implements MaterializedViews.Doubtful {
     }
 
     private void holdInOneSession(Iterator<String> doubtful, Session asking) {
-        Session session = views.datasetShard().server().background();
+        Server server = views.datasetShard().server();
+        Session session = places.size() < POOLED_SESSIONS ? server.background() : server.apart();
         List<String> own = new ArrayList<>();
         long pid;
         try {
@@ -119,7 +121,7 @@ final class DoubtfulViews implements MaterializedViews.Doubtful {
                 // The application may have left it empty just because its query fails.
                 Optional<String> failure = views.refresh(session, view, false, true)
                         .filter(_ -> (doubt.missed() || doubt.filled()) && !doubt.refreshedSince());
-                failure.ifPresent(why -> views.noteFailure(session, view, why, doubt.missed()));
+                failure.ifPresent(why -> views.noteFailure(session, view, why));
                 // One that follows a failure may have read that view, and so stays in doubt.
                 all &= failure.isEmpty();
                 if (all) {

@@ -122,11 +122,19 @@ public final class PostgresFences implements Fences {
         if (!move.isOld()) {
             new OwedValues(datasetShard).sendAll(link, side.ending());
         }
-        return step("close(?, ?, ?)", millis(attempt), link, values(epochs));
+        Standing closed = step("close(?, ?, ?)", millis(attempt), link, values(epochs));
+        if (!move.isOld()) {
+            // Here and not where the old store opens, since a detach opens it with no word from this one.
+            side.peer().server().keepLocksOf(datasetShard.server());
+        }
+        return closed;
     }
 
     @Override
     public Standing open(List<Epoch> epochs, Occasion occasion, LockAttempt attempt) {
+        if (!move.isOld() && occasion == Occasion.HANDOFF) {
+            datasetShard.server().keepLocksOf(side.peer().server());
+        }
         return step("open(?, ?, ?, ?)", millis(attempt), link, values(epochs), occasion.name());
     }
 

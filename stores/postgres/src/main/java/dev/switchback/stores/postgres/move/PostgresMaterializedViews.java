@@ -49,7 +49,7 @@ record PostgresMaterializedViews(DatasetShard datasetShard, boolean isOld) imple
         boolean concurrently = other.filled() && session.isTrue(query("may_refresh_concurrently"), own.name());
         Optional<String> failure = refresh(session, own.name(), concurrently, other.filled());
         if (failure.isPresent() && !session.isTrue(query("is_the_applications"), own.name())) {
-            noteFailure(session, own.name(), failure.get(), true);
+            noteFailure(session, own.name(), failure.get());
         } else {
             session.texts(
                     query("note"),
@@ -75,11 +75,9 @@ record PostgresMaterializedViews(DatasetShard datasetShard, boolean isOld) imple
         }
     }
 
-    /** One that {@code isBehind} is emptied, so that its readers fail and are not shown earlier rows than they have seen. */
-    void noteFailure(Session session, String view, String why, boolean isBehind) {
-        if (isBehind) {
-            var _ = refresh(session, view, false, false);
-        }
+    /** It may be behind, and is emptied, so that its readers fail and are not shown earlier rows than they have seen. */
+    void noteFailure(Session session, String view, String why) {
+        var _ = refresh(session, view, false, false);
         session.texts(query("note_failure"), why, view);
     }
 

@@ -25,13 +25,15 @@ final class PostgresSeals implements Seals {
     private final SqlTemplate template;
     private final String look;
     private final String fences;
+    private final DirectListeners listeners;
 
     PostgresSeals(DatasetShard datasetShard, int link) {
         this.datasetShard = datasetShard;
         this.link = link;
         template = CommitCode.addTo(datasetShard.names().template(), datasetShard.names());
         look = template.render("move/move_slots#look");
-        fences = template.render("move/move_slots#fences");
+        listeners = new DirectListeners(datasetShard.server(), template);
+        fences = template.with("listenersDue", listeners.dueSql()).render("move/move_slots#fences");
     }
 
     @Override
@@ -67,7 +69,8 @@ final class PostgresSeals implements Seals {
                 row.getString(state == State.PREPARED ? 6 : 5));
     }
 
-    private static InFlight inFlight(ResultSet row, List<Unfinished> transactions) throws SQLException {
+    private InFlight inFlight(ResultSet row, List<Unfinished> transactions) throws SQLException {
+        Optional.ofNullable(row.getString(4)).ifPresent(listeners::end);
         return new InFlight(new Epoch(row.getLong(1)), Parcels.epochs(row, 2), transactions, row.getLong(3));
     }
 

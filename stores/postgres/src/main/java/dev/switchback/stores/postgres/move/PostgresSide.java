@@ -46,6 +46,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * One end of a link, on one PostgreSQL server.
@@ -185,11 +186,10 @@ public record PostgresSide(
             }
         }
         try (Session session = datasetShard.server().background()) {
-            return Preparing.of(
-                            session,
-                            Installed.require(session, datasetShard.names()).tables(),
-                            writers)
-                    .againstCutover();
+            Preparing preparing = Preparing.of(
+                    session, Installed.require(session, datasetShard.names()).tables(), writers);
+            return Stream.concat(preparing.againstCutover().stream(), DirectListeners.againstCutover(session).stream())
+                    .toList();
         }
     }
 

@@ -2,7 +2,7 @@
 
 -- name: functions
 -- The counts outlast a savepoint, as its locks do not. A read by ctid counts only blocks, as ANALYZE does under its own lock.
--- A held cursor's query runs only in the commit.
+-- A held cursor's query runs only in the commit, and a parallel worker counts by itself.
 CREATE FUNCTION ${code}.has_read_tables() RETURNS boolean LANGUAGE plpgsql AS $switchback$
 DECLARE
   _relations oid[] := ${code}.relations_of(${tables});
@@ -14,6 +14,7 @@ BEGIN
           AND NOT EXISTS (SELECT FROM pg_index WHERE indexrelid = relation)
         GROUP BY relation
         HAVING NOT current_setting('track_counts')::boolean
+            OR current_setting('max_parallel_workers') <> '0' AND bool_or(mode = 'AccessShareLock')
             OR pg_stat_get_xact_blocks_fetched(relation) > 0 AND bool_and(mode IN ('AccessShareLock', 'RowShareLock'))
             OR EXISTS (SELECT FROM pg_cursor() WHERE is_holdable AND creation_time >= now()));
 END $switchback$;
@@ -64,4 +65,25 @@ BEGIN
     SELECT link, true AS open, false AS alone, array_agg(epoch ORDER BY bucket) AS epochs
     FROM ${move}.fences WHERE NOT alone GROUP BY link) l);
 END $switchback$;
-GRANT EXECUTE ON FUNCTION ${sql}.links_read TO PUBLIC;
+
+-- In the old store: the links that have a mirror, and whether the transaction may have read a write which that lacks. Null if none has.
+-- A serializable one is not asked closely, since writers that read the outbox fail each other. The error gives back the locks.
+CREATE OR REPLACE FUNCTION ${sql}.mirror_read() RETURNS jsonb LANGUAGE plpgsql SECURITY DEFINER ${pinned} AS $switchback$
+DECLARE
+  _mirror jsonb;
+BEGIN
+  IF NOT ${isOld} OR to_regnamespace(${moveName}) IS NULL THEN
+    RETURN NULL;
+  END IF;
+  SELECT jsonb_build_object('layout', (SELECT layout FROM ${state}.state), 'links', jsonb_agg(l), 'unsettled',
+    CASE WHEN NOT ${sql}.unsettled(array_agg(link)) THEN false
+         WHEN current_setting('transaction_isolation') = 'serializable' THEN ${code}.has_read_tables()
+         ELSE ${sql}.met_unsettled_table(array_agg(link)) END)
+  INTO _mirror
+  FROM (SELECT link, array_agg(epoch ORDER BY bucket) AS epochs FROM ${move}.fences WHERE NOT alone GROUP BY link) l
+  HAVING count(*) > 0;
+  RAISE no_data_found;
+EXCEPTION WHEN no_data_found THEN
+  RETURN _mirror;
+END $switchback$;
+GRANT EXECUTE ON FUNCTION ${sql}.links_read, ${sql}.mirror_read TO PUBLIC;

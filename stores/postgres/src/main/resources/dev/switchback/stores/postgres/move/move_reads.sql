@@ -62,7 +62,9 @@ DECLARE
   _relations oid[];
   _locked oid[];
 BEGIN
-  IF NOT ${code}.has_unsettled(_links) THEN
+  IF ${code}.may_be_ahead(_links) THEN
+    RETURN true;
+  ELSIF NOT ${code}.has_unsettled(_links) THEN
     RETURN false;
   END IF;
   _relations := ${code}.unsettled_relations(_links);
@@ -107,7 +109,10 @@ DECLARE
   _none_deleted boolean;
   _written ${code}.spot[];
 BEGIN
-  IF _read IS NULL OR (_keys <> '{}') IS NOT TRUE THEN
+  IF EXISTS (SELECT FROM ${move}.fences WHERE link = ANY (_links) AND NOT authority) THEN
+    -- A mirror's writes have no entry that would name their records.
+    RETURN true;
+  ELSIF _read IS NULL OR (_keys <> '{}') IS NOT TRUE THEN
     RETURN ${code}.has_unsettled(_links);
   END IF;
   _none_deleted := (SELECT count(r.${firstKeyField}) FROM unnest(${code}.load_old(_keys)) r) = cardinality(_keys);

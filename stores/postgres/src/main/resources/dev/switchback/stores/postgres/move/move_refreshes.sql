@@ -84,7 +84,7 @@ WITH RECURSIVE reads(name, id, depth) AS (
 SELECT name FROM reads GROUP BY name ORDER BY max(depth), name
 
 -- name: doubt
-SELECT missed, relispopulated AS filled, failure IS NOT NULL AND relispopulated AND r.writer <> v.writer AS refreshed_since
+SELECT missed, relispopulated OR failure IS NOT NULL AS filled, failure IS NOT NULL AND relispopulated AND r.writer <> v.writer AS refreshed_since
 FROM (${views}) v JOIN ${move}.refreshes r USING (name) WHERE name = ? AND (missed OR unsure)
 
 -- name: begin_holding

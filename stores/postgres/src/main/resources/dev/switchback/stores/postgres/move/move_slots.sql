@@ -116,9 +116,10 @@ BEGIN
     AND NOT ${code}.is_lost(pg_sequence_last_value(c.oid));
 END $switchback$;
 
--- The link is closed and reconciled, so it has every commit that the old store has.
+-- The link is closed and reconciled, so it has every commit that the old store has. One that was lost has come without its NOTIFYs.
 CREATE FUNCTION ${code}.empty_slots(_link integer) RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
+  PERFORM nextval(${gapsName}) FROM generate_series(1, ${code}.in_slot(_link, 0)::integer) n WHERE ${code}.is_lost(${code}.in_slot(_link, n));
   PERFORM setval(${code}.slot(_link, n), 0) FROM generate_series(1, ${code}.in_slot(_link, 0)::integer) n
   WHERE ${code}.slot(_link, n) IS NOT NULL;
 END $switchback$;
@@ -285,13 +286,23 @@ BEGIN
   END IF;
 END $switchback$;
 
+-- With the seal of a session whose own SQL notifies. See move_listeners.sql.
+CREATE OR REPLACE FUNCTION ${sql}.note_notifying() RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $switchback$
+BEGIN
+  IF pg_current_xact_id_if_assigned() IS NOT NULL AND NOT current_setting('transaction_read_only')::boolean THEN
+    PERFORM setval(noted, 1) FROM to_regclass(${moveName} || '.has_notified') noted WHERE pg_sequence_last_value(noted) IS NULL;
+  END IF;
+END $switchback$;
+GRANT EXECUTE ON FUNCTION ${sql}.note_notifying TO PUBLIC;
+
 -- name: look
 -- The function takes its snapshots later than this statement, and so the fences are read by another.
 SELECT run, xid, state, millis, slot, ${runOfServer} FROM ${code}.unfinished(?)
 
 -- name: fences
 SELECT admitted_at, ARRAY(SELECT epoch FROM ${code}.valid_fences f WHERE f.link = l.link ORDER BY bucket),
-       coalesce(pg_sequence_last_value(to_regclass(${moveName} || '.gaps')), 0)
+       coalesce(pg_sequence_last_value(to_regclass(${moveName} || '.gaps')), 0), ${listenersDue}
 FROM ${move}.links l WHERE link = ?
 
 -- name: run_of_server

@@ -145,29 +145,51 @@ BEGIN
               THEN pg_stat_force_next_flush() IS NOT NULL ELSE false END;
 END $switchback$;
 
--- What links_read gives for each neighbour, and for these datasets, which the routes show moving here.
+-- For another dataset's session. This disk may be from before a move began, and then only the routes know of that.
+CREATE OR REPLACE FUNCTION ${sql}.require_admitted_if_read() RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $switchback$
+BEGIN
+  IF (CASE WHEN to_regnamespace(${moveName}) IS NULL THEN ${unadmitted} END) THEN
+    PERFORM pg_stat_force_next_flush()
+    FROM ${state}.state, unnest(tables) name, LATERAL (SELECT to_regclass(name) UNION SELECT relid FROM pg_partition_tree(to_regclass(name))) t(id)
+    WHERE pg_stat_get_xact_numscans(id) > 0 OR id IN (SELECT relation FROM pg_lock_status() WHERE pid = pg_backend_pid());
+    IF FOUND THEN
+      RAISE SQLSTATE 'SB421' USING
+        MESSAGE = format('switchback: the server has restarted, and %s, whose tables the transaction has used, waits for its readmit', ${dataset});
+    END IF;
+  END IF;
+END $switchback$;
+
+-- What each neighbour says of the transaction's reads, and so do these datasets, which the routes show moving to or from here.
 CREATE OR REPLACE FUNCTION ${sql}.copies_read(datasets text[]) RETURNS text
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $switchback$
 DECLARE
   _dataset text;
   _function regproc;
-  _links jsonb;
-  _read jsonb := '{}';
+  _part text;
+  _said jsonb;
+  _read jsonb := '{"links": {}}';
 BEGIN
-  FOR _dataset IN SELECT unnest(datasets) UNION SELECT ${sql}.neighbours() LOOP
-    _function := to_regproc(format('%I.links_read', 'switchbacksql_' || _dataset));
+  FOR _dataset, _function, _part IN
+    SELECT dataset, to_regproc(format('%I.%I', 'switchbacksql_' || dataset, name)), part
+    FROM (SELECT unnest(datasets) UNION SELECT ${sql}.neighbours()) d(dataset),
+         (VALUES ('links_read', 'links'), ('mirror_read', 'mirrors'), ('require_admitted_if_read', NULL)) f(name, part)
+    WHERE part IS NOT NULL OR dataset = ANY (datasets)
+  LOOP
     CONTINUE WHEN _function IS NULL;
     BEGIN
-      EXECUTE format('SELECT %s()', _function) INTO _links;
-      _read := _read || jsonb_build_object(_dataset, _links);
+      EXECUTE format('SELECT to_jsonb(%s())', _function) INTO _said;
+      IF _part IS NOT NULL AND _said IS NOT NULL THEN
+        _read := _read || jsonb_build_object(_part, coalesce(_read -> _part, '{}') || jsonb_build_object(_dataset, _said));
+      END IF;
     EXCEPTION WHEN undefined_table OR undefined_function OR invalid_schema_name THEN
       NULL; -- That move's copy is being dropped.
     END;
   END LOOP;
-  RETURN jsonb_build_object('links', jsonb_strip_nulls(_read));
+  RETURN _read;
 END $switchback$;
 GRANT EXECUTE ON FUNCTION ${sql}.enter, ${sql}.before_commit, ${sql}.before_commits, ${sql}.after_commits, ${sql}.unsettled, ${sql}.neighbours,
-  ${sql}.copies_read TO PUBLIC;
+  ${sql}.require_admitted_if_read, ${sql}.copies_read TO PUBLIC;
 
 -- Has the port settle the ticket after the commit. No setting of the client's hides an INFO.
 CREATE FUNCTION ${code}.tell_port(_ticket json) RETURNS void LANGUAGE plpgsql AS $switchback$
@@ -195,15 +217,15 @@ CREATE FUNCTION ${code}.has_only_altered(_links integer[]) RETURNS boolean RETUR
 CREATE VIEW ${code}.readable_fences AS
   SELECT * FROM ${code}.valid_fences WHERE authority OR NOT ${isOld} OR NOT EXISTS (SELECT FROM ${move}.links WHERE doubt);
 
--- Whether the session has read tables that this store mirrors. It takes a write before the new store has committed that.
+-- Whether the session may have read a write that this store has taken as a mirror, before the new one has committed it.
+-- Its yes to such a write is trimmed only once the new store has been seen to have that.
 CREATE FUNCTION ${code}.may_be_ahead(_links integer[]) RETURNS boolean LANGUAGE plpgsql AS $switchback$
 BEGIN
   IF NOT EXISTS (SELECT FROM ${move}.fences WHERE link = ANY (_links) AND NOT authority) THEN
     RETURN false;
   END IF;
-  RETURN NOT current_setting('track_counts')::boolean OR EXISTS (
-    SELECT FROM unnest(${code}.relations_of(ARRAY(SELECT to_regclass(unnest(tables)) FROM ${state}.state))) id
-    WHERE pg_stat_get_xact_numscans(id) > 0);
+  RETURN CASE WHEN EXISTS (SELECT FROM ${move}.decisions WHERE link = ANY (_links) AND place IS NOT NULL)
+              THEN ${code}.has_read_tables() ELSE false END;
 END $switchback$;
 
 CREATE FUNCTION ${code}.standing_for_port() RETURNS jsonb LANGUAGE plpgsql AS $switchback$
@@ -222,7 +244,7 @@ BEGIN
   END IF;
   RETURN (
     SELECT jsonb_build_object('layout', (SELECT layout FROM ${state}.state), 'old', ${isOld}, 'gaps', _gaps,
-                              'latch', ${sqlName} || '.' || _latch, 'pass_digest', _pass_digest, 'gives_alibis', true,
+                              'latch', ${sqlName} || '.' || _latch, 'pass_digest', _pass_digest, 'gives_alibis', true, 'notes_notifying', true,
                               'fires_in_turns', CASE WHEN ${isOld} THEN false ELSE ${code}.may_fire_in_turns() END, 'links', jsonb_agg(l))
     FROM (SELECT link, bool_and(authority) AS open, bool_and(alone) AS alone, array_agg(epoch ORDER BY bucket) AS epochs
           FROM ${code}.readable_fences GROUP BY link) l);

@@ -14,7 +14,7 @@ BEGIN
 END $switchback$;
 
 -- Makes those constraints immediate. Unlike a commit, that also checks what their triggers write after each statement.
--- So if a rule fails inside such a write, they are taken back and fired one name at a time, with the others deferred.
+-- So if one of their statements fails, as a second line of its context shows, they are taken back and fired one name at a time, with the others deferred.
 -- One that fails keeps its events for a later turn. The port does the same in its fire_in_turns.sql.
 CREATE FUNCTION ${code}.fire_now(_constraints text) RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
@@ -25,7 +25,7 @@ BEGIN
   EXECUTE format('SET CONSTRAINTS %s IMMEDIATE', _constraints);
 EXCEPTION WHEN OTHERS THEN
   GET STACKED DIAGNOSTICS _context = PG_EXCEPTION_CONTEXT;
-  IF SQLSTATE ~ '^(40|5|SB)' OR split_part(_context, 'SET CONSTRAINTS', 1) !~* '[[:<:]](insert|update|delete|merge)[[:>:]]' THEN
+  IF SQLSTATE ~ '^(40|5|SB)' OR split_part(_context, 'SET CONSTRAINTS', 1) NOT LIKE concat('%', chr(10), '%', chr(10), '%') THEN
     RAISE;
   END IF;
   _names := ARRAY(SELECT name[1] FROM regexp_matches(${code}.deferred_triggers(), '(?:"[^"]*"|[^,"])+', 'g') name);

@@ -1,0 +1,24 @@
+-- The application's advisory locks, which a store keeps for their holders in the store that served before it.
+
+-- name: held
+-- Each as its holder, and then as the kind of its key, the key's halves and its mode. A transaction of the application's may also have
+-- locks of ours, whose keys Names lists. Between transactions it has none.
+SELECT concat_ws(' ', pid, objsubid, classid, objid, mode)
+FROM pg_locks l JOIN pg_stat_activity a USING (pid)
+WHERE locktype = 'advisory' AND granted AND a.datname = current_database() AND l.database = a.datid AND application_name <> 'switchback'
+  AND (virtualtransaction LIKE '%/0'
+       OR CASE objsubid WHEN 2 THEN classid::bigint >> 8 <> x'535742'::integer ELSE objid::bigint >> 24 <> x'53'::integer END)
+
+-- name: begin
+-- The transaction keeps a pooler from handing the connection on. An agent that falls silent must not keep the locks.
+SET LOCAL idle_in_transaction_session_timeout = '30s'
+
+-- name: each
+-- Gives those for which the call succeeds.
+SELECT name FROM unnest(?::text[]) name, string_to_array(name, ' ') part,
+  LATERAL (SELECT part[2]::oid::integer, part[3]::oid::integer, part[2]::bigint << 32 | part[3]::bigint) key(high, low, whole)
+WHERE CASE concat(part[1], part[4])
+        WHEN '1ExclusiveLock' THEN ${function}(whole)
+        WHEN '2ExclusiveLock' THEN ${function}(high, low)
+        WHEN '1ShareLock' THEN ${function}_shared(whole)
+        ELSE ${function}_shared(high, low) END
