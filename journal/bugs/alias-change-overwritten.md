@@ -27,3 +27,10 @@ The index's `aliases_version` would show afterwards that something else had chan
 
 `AliasesTest.aFilterThatIsSetJustBeforeTheSwitchsOwnCallFollowsIt` shows the switch's case, as an expected failure. Adding the aliases to the new layout first, and reading the old one again
 before they leave it, would only move the gap, and would show each document twice meanwhile.
+
+## In 0.7: a halt (L14)
+A switch reads `aliases_version` before and after. One rise is its own, and one is allowed for each other alias that looks different. Any more leaves a marker alias, which halts a cutover until somebody deletes it.
+A rollback only names it. `aFilterThatIsSetJustBeforeTheSwitchsOwnCallHaltsItUntilSomebodyHasLooked` replaces the expected failure.
+
+An adoption now makes the stable alias read-only as it attaches, where it did so only once the layout served. A write block for that moment was dropped on paper. It stops our own writes too, so it cannot last through the copy,
+which is when documents are overwritten. And an agent that died holding it would leave the team's index blocked. A writer that uses another name is still not stopped.

@@ -26,3 +26,7 @@ The test failed three times, because `amend` agrees on a partition a second befo
 and a search that was content with a refresh from before the answer. Both could happen, so the longer wait and the later refresh stay.
 
 A feed's own fingerprint on each new shard would also need something to say when the old store has the same change. The agreed definitions are that already.
+
+## In 0.7: silence is no answer (A22)
+A silent new shard counted as it last did, so a change in just that time was missed. A search now needs its word, as it needs each old shard's, and only an eventual one does without.
+So searches stop while the new store is down, as reads by key do, until `rollback --detach`. Test: `SearchesTest.soItIsWhileAMovesNewStoreIsSilent`.

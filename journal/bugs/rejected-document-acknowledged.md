@@ -64,3 +64,7 @@ Tests: two more rows of `IndexCourierTest`'s, one of which used to expect the to
 OpenSearch takes ids of 1 to 512 bytes. Any other key now goes under its digest, and is no misfit. Verification must get from such a document back to its record,
 and walks all keys for that (`DigestedKeys`). The key could not ride in the document, which a strict mapping would reject. Looking it up among the misfits
 would have kept it one, and so blocked cutover. Test: `SearchKeysIT`.
+
+## In 0.7: the searcher is told (A23)
+A search by the rejected field still missed the record, and nothing in its reply said so. Each reply now has `Switchback-Incomplete-Records` while there are any. The shards are asked after the search's refresh, since its drain is what finds a rejection,
+and while OpenSearch works, so no round trip is added. It is a header because the body is OpenSearch's own. Test: `SearchesTest.aReplyCountsTheRecordsThatItsOwnRefreshHasFoundIncomplete`, and `SearchMoveIT`.

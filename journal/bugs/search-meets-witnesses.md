@@ -1,5 +1,5 @@
 # Some searches through a router met the witnesses
-Status: partly fixed. Row: new. Checks: `client-search-meets-witnesses`
+Status: fixed, in part by a refusal. Row: new. Checks: `client-search-meets-witnesses`
 
 ## Who found it
 An independent tester (a model) of the clients.
@@ -36,3 +36,7 @@ A body with `field_value_factor` is read once more. A `terms` with `missing` and
 A tester of fixes (a model) then found two regressions. The guard failed in any earlier layout, whose boolean was wrongly taken to have doc values (`brk-earlier-index-refuses-script`). And a count of records said
 nothing of nested documents, so with `include_in_root` their bucket was lost (`brk-nested-missing-bucket-lost`). The same tester saw that `missing: 0.5` changes the keys, and `"N/A"` is refused.
 Such a search now reads the mappings first. Three more tests of `LiveOnlyTest` failed before that.
+
+## In 0.7: the rest is refused (A35)
+`EmptyBuckets` now lists the forms that come out as in a plain index, and any other gets 400. That takes in fields that tombstones have, such as `_id`, derived fields, and a key that is spelled with an escape.
+Nested documents are now counted by the probe, so a nested field that no document has no longer leaves the false bucket. Tests: `aFormThatWouldMeetTombstonesIsRefused`, `severalTermsAreExactIfOneHasNoDefault`, `aNestedFieldThatNoDocumentHasChangesNothing`.

@@ -9,6 +9,7 @@ import java.util.stream.Collectors;
 public final class SearchIndex {
     static final String PREFIX = "/v1/indexes/";
     static final String LAYOUT = "Switchback-Layout";
+    private static final String INCOMPLETE = "Switchback-Incomplete-Records";
 
     private final Routers routers;
     private final String path;
@@ -30,6 +31,8 @@ public final class SearchIndex {
                 .collect(Collectors.joining("&", parameters.isEmpty() ? "" : "?", ""));
         HttpResponse<String> response = routers.send(new Request("POST", path + queryString, Map.of(), query, true));
         return new SearchResult(
-                response.body(), response.headers().firstValue(LAYOUT).orElseThrow());
+                response.body(),
+                response.headers().firstValue(LAYOUT).orElseThrow(),
+                response.headers().firstValueAsLong(INCOMPLETE).orElse(0));
     }
 }

@@ -35,7 +35,7 @@ class SearchIndexTest {
                 List.of(FakeRouter.HANG_UP, Reply.problem(504, "timeout"), new Reply(200, "{\"took\": 1.10}")));
 
         assertThat(staff.search(QUERY, Map.of("q", "a&b é")))
-                .isEqualTo(new SearchResult("{\"took\": 1.10}", "original"));
+                .isEqualTo(new SearchResult("{\"took\": 1.10}", "original", 0));
         assertThat(router.seen)
                 .hasSize(3)
                 .containsOnly(new Seen("POST", "/v1/indexes/staff/_search?q=a%26b%20%C3%A9", null, QUERY));

@@ -21,12 +21,12 @@ import org.junit.jupiter.api.Test;
 class SearchTest extends RouterFixture {
     private static final String SEARCH = "/v1/indexes/staff/_search";
     private static final SearchReply HITS =
-            new SearchReply(200, "{\"pay\": 1.10, \"é\": 9007199254740993}", "v2", new Epoch(7));
+            new SearchReply(200, "{\"pay\": 1.10, \"é\": 9007199254740993}", "v2", new Epoch(7), 3);
 
     @Test
     void aSearchAndItsAnswerPassAsTheyWereWritten() throws IOException {
         start(patient());
-        agent.willAnswer(HITS, new SearchReply(400, "{\"error\": {}}", "v2", new Epoch(7)));
+        agent.willAnswer(HITS, new SearchReply(400, "{\"error\": {}}", "v2", new Epoch(7), 0));
         String query = "{\"query\": {\"term\": {\"é\": 1.10}}}";
 
         HttpResponse<String> found = send("POST", SEARCH + "?size=3&q=a;b+%C3%A9&pretty", "\uFEFF" + query);
@@ -39,6 +39,7 @@ class SearchTest extends RouterFixture {
                         new SearchRequest("staff", Map.of(), "", true, "v2"));
         assertThat(found.body()).isEqualTo(HITS.body());
         assertThat(header(found, "Switchback-Layout")).isEqualTo("v2");
+        assertThat(header(found, "Switchback-Incomplete-Records")).isEqualTo("3");
         assertThat(header(found, "Switchback-Epoch")).isEqualTo("7");
         assertThat(refused.statusCode()).isEqualTo(400);
         assertThat(refused.body()).isEqualTo("{\"error\": {}}");

@@ -10,10 +10,12 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
+import java.util.function.BinaryOperator;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,9 +32,10 @@ final class IndexSources {
 
     private final ServedIndex index;
     private final Executor threads;
-    private final Map<Id, Question> questions = new ConcurrentHashMap<>();
+    private final Map<Id, Question<Boolean>> questions = new ConcurrentHashMap<>();
+    private final Map<Id, Question<Long>> counts = new ConcurrentHashMap<>();
     private final Map<Integer, String> runs = new ConcurrentHashMap<>();
-    private final Map<Integer, Question> authorities = new ConcurrentHashMap<>();
+    private final Map<Integer, Question<Boolean>> authorities = new ConcurrentHashMap<>();
     private volatile IntPredicate readsAsMirrored = _ -> true;
 
     /**
@@ -43,16 +46,18 @@ final class IndexSources {
      */
     record Answers(List<Integer> changed, List<Integer> silent) {}
 
-    private record Answer(boolean unchanged, boolean fresh) {}
+    /** @param fresh or else it is the last that was given */
+    record Answer<T>(T value, boolean fresh) {}
 
-    private final class Question {
-        private final Rounds<Boolean> rounds;
-        private volatile boolean lastAnswer = true;
+    private final class Question<T> {
+        private final Rounds<T> rounds;
+        private volatile T lastAnswer;
         private volatile boolean silent;
 
-        Question(int shard, BooleanSupplier unchanged) {
+        Question(int shard, T presumed, Supplier<T> asking) {
+            lastAnswer = presumed;
             rounds = new Rounds<>("shard " + shard, threads, round -> {
-                boolean answer = unchanged.getAsBoolean();
+                T answer = asking.get();
                 lastAnswer = answer;
                 silent = false;
                 round.answer(answer);
@@ -60,15 +65,15 @@ final class IndexSources {
             rounds.retire();
         }
 
-        CompletableFuture<Answer> ask(@Nullable Duration patience) {
+        CompletableFuture<Answer<T>> ask(@Nullable Duration patience) {
             boolean wasSilent = silent;
             return rounds.next(Objects.requireNonNullElse(patience, wasSilent ? PATIENCE_ONCE_SILENT : PATIENCE))
-                    .thenApply(unchanged -> new Answer(unchanged, true))
+                    .thenApply(value -> new Answer<>(value, true))
                     .exceptionally(_ -> {
                         if (!wasSilent) {
                             silent = true;
                         }
-                        return new Answer(lastAnswer, false);
+                        return new Answer<>(lastAnswer, false);
                     });
         }
     }
@@ -96,7 +101,8 @@ final class IndexSources {
         this.readsAsMirrored = readsAsMirrored;
         authorities.keySet().retainAll(newShards);
         for (int shard : newShards) {
-            authorities.computeIfAbsent(shard, _ -> new Question(shard, () -> this.readsAsMirrored.test(shard)));
+            authorities.computeIfAbsent(
+                    shard, _ -> new Question<>(shard, true, () -> this.readsAsMirrored.test(shard)));
         }
     }
 
@@ -104,12 +110,39 @@ final class IndexSources {
         return !authorities.isEmpty();
     }
 
-    /** Whether their records read as the old store's do. Searches need no new store, so a silent one counts as it last did. */
-    CompletableFuture<Boolean> authoritiesAgree() {
-        return authorities.values().stream()
-                .map(question -> question.ask(question.silent ? PATIENCE_ONCE_SILENT : PATIENCE_WITH_AN_AUTHORITY)
-                        .thenApply(Answer::unchanged))
-                .reduce(CompletableFuture.completedFuture(true), (a, b) -> a.thenCombine(b, Boolean::logicalAnd));
+    /** Whether their records read as the old store's do. */
+    CompletableFuture<Answer<Boolean>> authoritiesAgree(boolean needsTheirWord) {
+        return combined(
+                authorities.values().stream()
+                        .map(question -> question.ask(needsTheirWord ? PATIENCE_WITH_AN_AUTHORITY : null)),
+                true,
+                Boolean::logicalAnd);
+    }
+
+    /** @param patience absent for one who can do without a shard's word */
+    CompletableFuture<Answer<Long>> incompleteRecords(LayoutId layout, @Nullable Duration patience) {
+        counts.keySet().removeIf(id -> index.layout(id.layout()).isEmpty());
+        return combined(
+                IntStream.range(0, index.slicing().shards())
+                        .mapToObj(shard -> counts.computeIfAbsent(
+                                        new Id(shard, layout),
+                                        _ -> new Question<>(
+                                                shard,
+                                                0L,
+                                                () -> index.feed(shard)
+                                                        .source(layout)
+                                                        .incompleteRecords()))
+                                .ask(patience)),
+                0L,
+                Long::sum);
+    }
+
+    private static <T> CompletableFuture<Answer<T>> combined(
+            Stream<CompletableFuture<Answer<T>>> answers, T ofNone, BinaryOperator<T> combine) {
+        return answers.reduce(
+                CompletableFuture.completedFuture(new Answer<>(ofNone, true)),
+                (some, next) -> some.thenCombine(
+                        next, (a, b) -> new Answer<>(combine.apply(a.value(), b.value()), a.fresh() && b.fresh())));
     }
 
     /** The shards that the layout may not match, by answers that are given after this call. */
@@ -120,21 +153,23 @@ final class IndexSources {
     /** @param patience absent for one who can do without a shard's word */
     CompletableFuture<Answers> ask(LayoutId layout, @Nullable Duration patience) {
         questions.keySet().removeIf(id -> index.layout(id.layout()).isEmpty());
-        List<CompletableFuture<Answer>> answers = IntStream.range(
+        List<CompletableFuture<Answer<Boolean>>> answers = IntStream.range(
                         0, index.slicing().shards())
                 .mapToObj(shard -> questions
                         .computeIfAbsent(
                                 new Id(shard, layout),
-                                _ -> new Question(
+                                _ -> new Question<>(
                                         shard,
+                                        true,
                                         () -> index.feed(shard).source(layout).unchanged()))
                         .ask(patience))
                 .toList();
         return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
-                .thenApply(_ -> new Answers(lacking(answers, Answer::unchanged), lacking(answers, Answer::fresh)));
+                .thenApply(_ -> new Answers(lacking(answers, Answer::value), lacking(answers, Answer::fresh)));
     }
 
-    private static List<Integer> lacking(List<CompletableFuture<Answer>> answers, Predicate<Answer> quality) {
+    private static List<Integer> lacking(
+            List<CompletableFuture<Answer<Boolean>>> answers, Predicate<Answer<Boolean>> quality) {
         return IntStream.range(0, answers.size())
                 .filter(shard -> !quality.test(answers.get(shard).join()))
                 .boxed()

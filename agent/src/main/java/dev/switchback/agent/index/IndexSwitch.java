@@ -2,6 +2,8 @@ package dev.switchback.agent.index;
 
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.Problem;
+import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexOrders;
@@ -148,6 +150,12 @@ final class IndexSwitch {
 
     /** The target first gets all that the other layout could have shown, acknowledged or not, while nobody searches. */
     private void handOver(Route wanted, IndexLayout target, @Nullable IndexLayout leaving) throws InterruptedException {
+        if (leaving != null && leaving.id().value() < target.id().value()) {
+            // The gate saw an earlier look.
+            index.store().obstacleToCutover(target).ifPresent(obstacle -> {
+                throw new ProblemException(Problem.refused(List.of(obstacle)));
+            });
+        }
         // Before the close too, which shortens the hold, and closes nothing if the target is down.
         long began = System.nanoTime();
         catchUp(target);

@@ -14,6 +14,7 @@ import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.orders.AgentReport;
+import dev.switchback.protocol.orders.MirrorFacts;
 import dev.switchback.protocol.orders.ShardProgress;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexOrders;
@@ -155,11 +156,7 @@ final class IndexTarget implements WorkTarget, AutoCloseable {
         Feed.Seen seen = feed.look();
         Sighting before = sighting;
         IndexReport.Facts facts = new IndexReport.Facts(
-                seen.epoch(),
-                seen.layouts().stream().map(Feed.Progress::facts).toList(),
-                serving,
-                removed,
-                conditions(seen));
+                seen.epoch(), seen.layouts().stream().map(this::factsOf).toList(), serving, removed, conditions(seen));
         sighting = new Sighting(orders.epoch(), seen, facts);
         worker.count(seen.layouts().stream()
                 .mapToLong(each -> each.copiedRecords() + each.verifiedRecords())
@@ -170,6 +167,23 @@ final class IndexTarget implements WorkTarget, AutoCloseable {
                 : Optional.empty();
     }
 
+    private MirrorFacts factsOf(Feed.Progress progress) {
+        MirrorFacts facts = progress.facts();
+        return Optional.ofNullable(watches.get(facts.layout()))
+                .flatMap(IndexWatch::obstacleToCutover)
+                .map(obstacle -> new MirrorFacts(
+                        facts.layout(),
+                        facts.copied(),
+                        facts.built(),
+                        facts.open(),
+                        facts.verifiedRound(),
+                        facts.faults(),
+                        facts.contractBlockers(),
+                        List.of(obstacle),
+                        facts.endingKeys()))
+                .orElse(facts);
+    }
+
     /** Whether the shard has carried out the orders, and has no fault that a write could mend. */
     private boolean isSettled(Feed.Seen seen, IndexReport.Facts facts) {
         IndexOrders orders = index.orders();
@@ -177,7 +191,9 @@ final class IndexTarget implements WorkTarget, AutoCloseable {
                 && seen.epoch().equals(orders.epoch())
                 && !seen.outdated()
                 && due(seen).isEmpty()
-                && facts.layouts().stream().allMatch(layout -> layout.faults().isEmpty())
+                && facts.layouts().stream()
+                        .allMatch(layout -> layout.faults().isEmpty()
+                                && layout.cutoverBlockers().isEmpty())
                 && facts.conditions().stream().allMatch(now -> isAttached(orders, now))
                 && (switcher == null
                         || (Objects.equals(facts.serving(), orders.serving())
@@ -199,6 +215,8 @@ final class IndexTarget implements WorkTarget, AutoCloseable {
         return vitals.values().stream().noneMatch(IndexVitals::isLost)
                 && loops.trouble().isEmpty()
                 && watches.values().stream().noneMatch(watch -> watch.standing() == IndexWatch.Standing.STALE)
+                && watches.values().stream()
+                        .allMatch(watch -> watch.obstacleToCutover().isEmpty())
                 && (switcher == null || !switcher.isUnderWay());
     }
 

@@ -4,6 +4,7 @@ import dev.switchback.agent.worker.Loops;
 import dev.switchback.agent.worker.Signal;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.Route;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexOrders;
 import dev.switchback.protocol.search.IndexReport;
@@ -71,6 +72,7 @@ final class IndexWatch implements AutoCloseable {
     private volatile boolean wasTrusted;
     private volatile @Nullable String behind;
     private volatile @Nullable String failure;
+    private volatile @Nullable Blocker obstacleToCutover;
 
     IndexWatch(ServedIndex index, IndexLayout layout) {
         this.index = index;
@@ -92,6 +94,9 @@ final class IndexWatch implements AutoCloseable {
         });
         loops.start(layout.concreteIndex() + " aliases", new Signal(), ALIAS_INTERVAL, () -> {
             try {
+                obstacleToCutover = awaitsCutover()
+                        ? index.store().obstacleToCutover(layout).orElse(null)
+                        : null;
                 index.store().hideTombstones(layout);
             } catch (StoreException e) {
                 LOG.debug("the aliases of {} stay as they are for now: {}", layout.concreteIndex(), e.getMessage());
@@ -119,6 +124,15 @@ final class IndexWatch implements AutoCloseable {
             writeAliases.collectTombstones();
             collectionDueNanos = System.nanoTime() + COLLECTION_INTERVAL.toNanos();
         }
+    }
+
+    private boolean awaitsCutover() {
+        Route serving = index.orders().serving();
+        return serving != null && serving.authority().value() < layout.id().value();
+    }
+
+    Optional<Blocker> obstacleToCutover() {
+        return Optional.ofNullable(obstacleToCutover);
     }
 
     /** Why its searches are refused, if they are. */

@@ -11,6 +11,7 @@ import dev.switchback.protocol.search.SearchReply;
 import dev.switchback.protocol.search.SearchRequest;
 import dev.switchback.protocol.spec.WhenDown;
 import dev.switchback.stores.api.Feed;
+import dev.switchback.stores.api.SearchStore;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
 import java.util.List;
@@ -37,6 +38,10 @@ final class Searches {
     private static final int AT_ONCE = 64;
     private static final Duration CLOSED_POLL = Duration.ofMillis(5);
     private static final Duration LULL_POLL = Duration.ofMillis(2);
+    private static final String SILENT_SHARD = "may be behind a shard that does not answer";
+    private static final String SILENT_NEW_STORE =
+            "may be behind the move's new store, which does not answer; bring that back,"
+                    + " run rollback --detach, or search with consistency=eventual";
 
     private final ServedIndex index;
     private final Executor threads;
@@ -217,7 +222,13 @@ final class Searches {
         }
         long fedAsOf = arrived;
         if (index.sources().hasAuthorities()) {
-            if (!patience.await(_ -> index.sources().authoritiesAgree()).orElse(false)) {
+            IndexSources.Answer<Boolean> agreed = patience.await(
+                            _ -> index.sources().authoritiesAgree(!request.eventual()))
+                    .orElseThrow(() -> behind(layout, SILENT_NEW_STORE));
+            if (!agreed.fresh() && !request.eventual()) {
+                return IndexTrust.awaitCatchUp(layout, SILENT_NEW_STORE, patience);
+            }
+            if (!agreed.value()) {
                 return IndexTrust.awaitCatchUp(
                         layout,
                         "lacks what changed with no write in the move's new store, until amend has carried it, or"
@@ -227,16 +238,13 @@ final class Searches {
             // What they were carrying may have reached the old store only now.
             fedAsOf = System.nanoTime();
         }
-        CompletableFuture<IndexSources.Answers> asked =
-                index.sources().ask(layout.id(), request.eventual() ? null : SearchRequest.STORE_LIMIT);
+        Duration forShards = request.eventual() ? null : SearchRequest.STORE_LIMIT;
+        CompletableFuture<IndexSources.Answers> asked = index.sources().ask(layout.id(), forShards);
         Refreshes shared = refreshes(layout);
         if (!request.eventual() && !shared.suffice(request, fedAsOf) && !awaitRefresh(shared, fence, patience)) {
             return Optional.empty();
         }
-        IndexSources.Answers answers = patience.await(_ -> asked)
-                .orElseThrow(() -> unavailable(
-                        IndexReport.BEHIND,
-                        "the index " + layout.concreteIndex() + " may be behind a shard that does not answer"));
+        IndexSources.Answers answers = patience.await(_ -> asked).orElseThrow(() -> behind(layout, SILENT_SHARD));
         if (!request.eventual() && !answers.silent().isEmpty()) {
             return IndexTrust.awaitCatchUp(
                     layout, "may be behind shard " + answers.silent().getFirst() + ", which does not answer", patience);
@@ -248,12 +256,24 @@ final class Searches {
         if (!turns.tryAcquire(patience.left().toNanos(), TimeUnit.NANOSECONDS)) {
             throw unavailable("search_unavailable", "too many searches are running");
         }
+        // After the refresh, whose drain has found what the index rejects.
+        CompletableFuture<IndexSources.Answer<Long>> counted =
+                index.sources().incompleteRecords(layout.id(), forShards);
+        Optional<SearchStore.Result> found;
         try {
-            return trust.search(layout, request, patience)
-                    .map(result -> new SearchReply(result.status(), result.body(), layout.name(), fence.epoch()));
+            found = trust.search(layout, request, patience);
         } finally {
             turns.release();
         }
+        if (found.isEmpty()) {
+            return Optional.empty();
+        }
+        long incomplete = patience.await(_ -> counted)
+                .filter(count -> count.fresh() || request.eventual())
+                .orElseThrow(() -> behind(layout, SILENT_SHARD))
+                .value();
+        return found.map(
+                result -> new SearchReply(result.status(), result.body(), layout.name(), fence.epoch(), incomplete));
     }
 
     private void requireCopied(IndexLayout layout) {
@@ -300,6 +320,10 @@ final class Searches {
         known = fence;
         latestSwitch.accumulateAndGet(fence.epoch().value(), Math::max);
         return fence;
+    }
+
+    private static ProblemException behind(IndexLayout layout, String why) {
+        return unavailable(IndexReport.BEHIND, "the index " + layout.concreteIndex() + " " + why);
     }
 
     private static ProblemException unavailable(String code, String why) {

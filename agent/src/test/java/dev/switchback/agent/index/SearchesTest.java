@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -59,6 +60,7 @@ class SearchesTest {
     private volatile Runnable duringSearch = () -> {};
     private volatile BooleanSupplier shardSays = () -> true;
     private volatile boolean copied = true;
+    private volatile long rejected;
     private volatile List<Feed.Entry> outbox = List.of();
     private volatile int refreshesBeforeSending = -1;
 
@@ -250,6 +252,26 @@ class SearchesTest {
     }
 
     @Test
+    void soItIsWhileAMovesNewStoreIsSilent() throws InterruptedException {
+        fence.set(openAt(NEW));
+        index.sources().noteAuthorities(Set.of(0), _ -> testEnded.join());
+
+        assertThat(refusalOf(ORDINARY)).hasMessageContaining("new store, which does not answer");
+        assertThat(searches.search(new SearchRequest("staff", Map.of(), "", true, null))
+                        .status())
+                .isEqualTo(200);
+    }
+
+    @Test
+    void aReplyCountsTheRecordsThatItsOwnRefreshHasFoundIncomplete() throws InterruptedException {
+        fence.set(openAt(NEW));
+        duringRefresh = () -> rejected = 2;
+
+        assertThat(searches.search(ORDINARY).incompleteRecords())
+                .isEqualTo(2L * index.slicing().shards());
+    }
+
+    @Test
     void aLayoutAnswersByNameOnlyOnceItIsCopied() throws InterruptedException {
         SearchRequest named = new SearchRequest("staff", Map.of(), "", false, "new");
         copied = false;
@@ -314,7 +336,13 @@ class SearchesTest {
                         "checkpoints",
                         _ -> trusted,
                         "source",
-                        _ -> fake(Source.class, Map.of("unchanged", _ -> shardSays.getAsBoolean()))));
+                        _ -> fake(
+                                Source.class,
+                                Map.of(
+                                        "unchanged",
+                                        _ -> shardSays.getAsBoolean(),
+                                        "incompleteRecords",
+                                        _ -> rejected))));
         return IndexOutageTest.index(feed, store, OLD, NEW);
     }
 

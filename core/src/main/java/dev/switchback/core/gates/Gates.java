@@ -74,8 +74,6 @@ public final class Gates {
                         "cutover would fence out SQL that bypasses the port, from "
                                 + String.join(", ", shard.unwrappedWriters()),
                         "stop them, or point them at a router's SQL port"))));
-        blockers.addAll(ShardBlockers.of(
-                dataset, concerned, shard -> Subject.of(dataset).mirror(shard).cutoverBlockers()));
         blockers.addAll(ServiceGate.againstCutover(state, dataset));
         return blockers;
     }
@@ -85,6 +83,8 @@ public final class Gates {
         List<Blocker> blockers = new ArrayList<>(FreezeGate.blockers(state));
         blockers.addAll(verified(subject, concerned));
         blockers.addAll(newStoreLost(subject, concerned));
+        blockers.addAll(ShardBlockers.of(
+                subject.dataset(), concerned, shard -> subject.mirror(shard).cutoverBlockers()));
         return blockers;
     }
 

@@ -169,7 +169,9 @@ public sealed interface Subject {
                             false,
                             facts.verifiedRound(),
                             facts.faults(),
-                            facts.contractBlockers()));
+                            facts.contractBlockers(),
+                            facts.cutoverBlockers(),
+                            List.of()));
         }
 
         @Override

@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 public final class Operator {
     public static final int REFUSED = 3;
     public static final int NOT_ENDED = 5;
+    public static final int BLOCKED = 6;
 
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.lab.job.Operator;
 import dev.switchback.protocol.operator.MigrationStatus.Phase;
+import dev.switchback.protocol.search.AliasCodes;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -17,6 +18,15 @@ class SearchAliasesIT extends SearchScenario {
         String adoption = firstPlan().replaceFirst("(?s)settings:.*document:", "existing: employees\n  document:");
         operator.run("start", cluster.file("adopt.yaml", adoption), "--wait");
         start("--wait");
+        String window = "{\"index.max_result_window\": 20000}";
+        openSearch.call("PUT", "/staff_v7/_settings", window);
+        await("the setting stands against a cutover", this::isBlockedBySetting);
+        assertThat(blockersOf(Operator.REFUSED, "cutover", migration)
+                        .get(AliasCodes.SERVING_INDEX_CHANGED)
+                        .message())
+                .contains("staff_v7");
+        openSearch.call("PUT", "/" + concreteIndex(migration) + "/_settings", window);
+        await("both have it", () -> !isBlockedBySetting());
         openSearch.call("PUT", "/staff_v7/_alias/late", "");
         openSearch.call("PUT", "/staff_v7/_alias/senior", "{\"filter\": {\"term\": {\"grade\": \"senior\"}}}");
         await("the late alias hides the witnesses", () -> count("late") == count(INDEX));
@@ -43,7 +53,7 @@ class SearchAliasesIT extends SearchScenario {
         operator.run("start", firstPlanFile(), "--paused");
         openSearch.call("POST", "/" + INDEX + "/_doc", "{}");
 
-        assertThat(blockersOf(Operator.REFUSED, "resume", first, "--wait")
+        assertThat(blockersOf(Operator.BLOCKED, "resume", first, "--wait")
                         .get("alias_is_index")
                         .message())
                 .contains(INDEX);
@@ -51,6 +61,10 @@ class SearchAliasesIT extends SearchScenario {
         openSearch.call("DELETE", "/" + INDEX, "");
         await("the first layout serves", () -> operator.status(first).phase() == Phase.CONTRACTED);
         assertThat(count(INDEX)).isEqualTo(EMPLOYEES.count());
+    }
+
+    private boolean isBlockedBySetting() {
+        return operator.status(migration).blockers().toString().contains("max_result_window");
     }
 
     private long count(String alias) {

@@ -6,6 +6,7 @@ import dev.switchback.fleet.FleetSpec;
 import dev.switchback.lab.data.DirectShards;
 import dev.switchback.lab.data.LayoutStores;
 import dev.switchback.lab.history.Snapshot.Layouts;
+import dev.switchback.protocol.search.SearchReply;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
@@ -50,12 +51,16 @@ class SearchMoveIT extends SearchScenario {
 
         assertThat(operator.run("misfits", INDEX).output()).contains(BOB + " ");
         expectIndexWasInherited();
+        assertThat(searches.search(Searches.byId(BOB)).response().headers().firstValue(SearchReply.INCOMPLETE_HEADER))
+                .hasValue("1");
         records.put(BOB, named("Bob")).expect(200);
+        assertThat(searches.search(Searches.byId(BOB)).response().headers().firstValue(SearchReply.INCOMPLETE_HEADER))
+                .isEmpty();
         expectPromisesKeptBy(Layouts.NEW, first);
     }
 
     @Test
-    void theyNeedNoNewStoreAndOutlastItsRemoval() {
+    void theyWaitForASilentNewStoreAndOutlastItsRemoval() {
         buildIndex();
         start("--wait");
         run("cutover");
@@ -63,8 +68,12 @@ class SearchMoveIT extends SearchScenario {
                 new SqlSession(DirectShards.onPort(cluster.fleet(), DATASET, LINKS), (int) (ANN % LINKS))) {
             port.run(insert(ANN, "[]") + "; UPDATE employees SET name = 'by SQL' WHERE id = " + ANN);
         }
-        cluster.kill("other-0", "other-1", "other-2");
         assertThat(nameFound(ANN)).containsExactly("by SQL");
+        cluster.kill("other-0", "other-1", "other-2");
+        assertThat(searches.begin("", Searches.byId(ANN)).join().expect(503).body())
+                .contains("rollback --detach");
+        assertThat(Searches.names(searches.firstAnswer("?consistency=eventual", Searches.byId(ANN))))
+                .containsExactly("by SQL");
 
         run("rollback", "--detach");
         expectFound("alone");

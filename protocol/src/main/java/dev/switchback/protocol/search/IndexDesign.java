@@ -1,5 +1,6 @@
 package dev.switchback.protocol.search;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,5 +8,21 @@ import org.jspecify.annotations.Nullable;
  *
  * @param adopted the concrete index that {@link IndexPlan#existing} names
  * @param versionBase no document of it has a higher {@code _version}; 0 for a new index
+ * @param predecessor absent for a first layout, and for a rebuild that 0.6 began
  */
-public record IndexDesign(@Nullable String adopted, long versionBase) {}
+public record IndexDesign(
+        @Nullable String adopted,
+        long versionBase,
+        @Nullable Predecessor predecessor) {
+    /**
+     * The layout that served when a rebuild began.
+     *
+     * @param carriedSettings those of its settings that the new layout gets beside the plan's, as JSON
+     * @param traits a hash of each setting and each parameter of its mappings, by which a later change is told
+     */
+    public record Predecessor(String carriedSettings, List<Integer> traits) {}
+
+    public IndexDesign(@Nullable String adopted, long versionBase) {
+        this(adopted, versionBase, null);
+    }
+}

@@ -280,6 +280,9 @@ public interface SearchStore {
     /** For the serving layout. Names aliases that fail because they, or their filters, could not follow to it. */
     Optional<Blocker> failingAliases(IndexLayout layout);
 
+    /** For a later layout than the serving one. Names the settings and mappings that the serving one alone has been given. */
+    Optional<Blocker> obstacleToCutover(IndexLayout layout);
+
     /** Its aliases go to the serving layout, as they do at {@link #leave}. One that does not fit there is kept, and fails. */
     void drop(IndexLayout layout);
 

@@ -38,6 +38,9 @@ public interface Source {
     /** Quick, for searches. It is also false for a harmless change, until a state has been kept. */
     boolean unchanged();
 
+    /** How many of its records the layout holds without some of their values, up to 10,000. */
+    long incompleteRecords();
+
     /** Absent if the layout is not attached here. */
     Optional<State> look(IndexPlan plan);
 }

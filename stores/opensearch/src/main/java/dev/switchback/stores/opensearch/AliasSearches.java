@@ -4,6 +4,7 @@ import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.SearchRequest;
 import dev.switchback.stores.api.SearchStore.Result;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -51,7 +52,10 @@ final class AliasSearches {
             SearchBody.WRAPPER,
             "it is not JSON in Base64, and could read another index",
             SearchBody.UNREADABLE,
-            "it is nested too deeply, or has too long a name");
+            "it is nested too deeply, or has too long a name",
+            EmptyBuckets.LEAST,
+            "at 0 this form of aggregation would meet the documents that stand for deleted records; use 1, or a field with no"
+                    + " script whose missing, if it is numeric, is a whole number");
 
     private AliasSearches() {}
 
@@ -70,28 +74,36 @@ final class AliasSearches {
         }
         String sent = body.isBlank() ? "" : LiveOnly.search(body);
         return EmptyBuckets.search(
-                sent,
-                () -> primaries.read((node, alias) -> node.send(Call.get(Call.path(alias, "/_mapping")))
-                        .json()
-                        .path(layout.concreteIndex())
-                        .path("mappings")),
-                field -> isNumberOfEveryRecord(primaries, field, parameters),
-                text -> primaries.read((node, alias) -> {
-                    Call call = Call.of("POST", Call.path(alias, rest.toString()), text);
-                    try (SearchRoom room = new SearchRoom()) {
-                        Reply reply =
-                                node.send(call.within(SearchRequest.STORE_LIMIT).readBy(room));
-                        room.requireReplyWasKept();
-                        return resultOf(reply, layout);
-                    }
-                }));
+                        sent,
+                        () -> primaries.read((node, alias) -> node.send(Call.get(Call.path(alias, "/_mapping")))
+                                .json()
+                                .path(layout.concreteIndex())
+                                .path("mappings")),
+                        (field, nested) -> isNumberOfEveryRecord(primaries, field, nested, parameters),
+                        text -> primaries.read((node, alias) -> {
+                            Call call = Call.of("POST", Call.path(alias, rest.toString()), text);
+                            try (SearchRoom room = new SearchRoom()) {
+                                Reply reply = node.send(
+                                        call.within(SearchRequest.STORE_LIMIT).readBy(room));
+                                room.requireReplyWasKept();
+                                return resultOf(reply, layout);
+                            }
+                        }))
+                .orElseGet(() -> refuse(EmptyBuckets.LEAST, REFUSED_IN_BODY));
     }
 
     /** By an aggregation, which reads a field as the client's does. False for a keyword, whose {@code missing} has a bucket in any index. */
-    private static boolean isNumberOfEveryRecord(Primaries primaries, String field, Map<String, String> parameters) {
+    private static boolean isNumberOfEveryRecord(
+            Primaries primaries, String field, List<String> nestedPaths, Map<String, String> parameters) {
         ObjectNode body = Reply.JSON.createObjectNode();
         ObjectNode aggregations = body.putObject("aggs");
         aggregations.putObject("lacking").putObject("missing").put("field", field);
+        // In any index a nested document that lacks the field gives it that bucket too.
+        for (String path : nestedPaths) {
+            ObjectNode nested = aggregations.putObject("nested_" + aggregations.size());
+            nested.putObject("nested").put("path", path);
+            nested.putObject("aggs").set("lacking", aggregations.get("lacking"));
+        }
         aggregations.putObject("only_for_numbers").putObject("min").put("field", field);
         String rest = "/_search?size=0&" + PARTIAL + "=false" + AS_STORED
                 + (parameters.containsKey(PREFERENCE)
@@ -100,7 +112,8 @@ final class AliasSearches {
         return primaries.read((node, alias) -> {
             Reply reply = node.send(Call.post(Call.path(alias, rest), body).within(SearchRequest.STORE_LIMIT));
             return reply.isOk()
-                    && reply.json().at("/aggregations/lacking/doc_count").asLong(1) == 0;
+                    && reply.json().findValues("lacking").stream()
+                            .allMatch(lacking -> lacking.path("doc_count").asLong(1) == 0);
         });
     }
 

@@ -82,7 +82,7 @@ record Creation(Cluster cluster, IndexAdmin indexes) {
     private void make(IndexLayout layout) {
         Reply made = indexes.make(
                 layout.concreteIndex(),
-                IndexAdmin.object(layout.plan().settings()),
+                ServingDefinition.settingsOf(layout.plan(), layout.design()),
                 IndexAdmin.object(layout.plan().mappings()),
                 IndexAdmin.ownAlias(layout)
                         + UNFINISHED

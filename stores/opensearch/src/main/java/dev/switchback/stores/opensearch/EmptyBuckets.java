@@ -4,11 +4,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -17,16 +18,23 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Keeps tombstones from the {@code terms} aggregations that have {@code min_doc_count: 0}. Those fill their empty buckets from all of a
- * shard's documents, which no filter reaches.
+ * Keeps tombstones from the aggregations of terms that have {@code min_doc_count: 0}. Those fill their empty buckets from all of a
+ * shard's documents, which no filter reaches. A form that is not known to come out as in a plain index is refused.
  */
-record EmptyBuckets(String body, List<Terms> found, boolean guarding) {
-    private static final String LEAST = "min_doc_count";
+record EmptyBuckets(String body, List<Terms> found) {
+    static final String LEAST = "min_doc_count";
+
     private static final String FIELD = "field";
     private static final String MISSING = "missing";
     private static final String SCRIPT = "script";
     private static final String SOURCE = "source";
+    private static final String TERMS = "terms";
+    private static final String MULTI_TERMS = "multi_terms";
+    private static final String DERIVED = "derived";
+    private static final Set<String> KINDS = Set.of(TERMS, MULTI_TERMS, "significant_terms");
     private static final Set<String> HOLD_AGGREGATIONS = Set.of("aggs", "aggregations");
+    private static final Set<String> FIELDS_OF_TOMBSTONES =
+            Set.of(TombstoneDocuments.FIELD, "_id", "_index", "_seq_no", "_version", "_routing");
 
     /** A tree could be fifty times the size of its text. */
     private static final int MOST_CHARACTERS = 256 << 10;
@@ -37,95 +45,163 @@ record EmptyBuckets(String body, List<Terms> found, boolean guarding) {
     private static final Pattern FUNCTION =
             Pattern.compile("[\\w\\]]\\s++(?!(?:if|for|while)\\b)\\w++\\s*+\\([^()]*+\\)\\s*+[{/]");
 
-    record Terms(int start, int end, ObjectNode options) {
-        /** The field whose {@code missing} value would give the tombstones a bucket. Any other than a whole number can change the keys, or be refused. */
+    /** @param options empty if they are too long to read */
+    record Terms(String kind, int start, int end, ObjectNode options) {
+        /** The field whose {@code missing} value would give the tombstones a bucket. */
         Optional<String> defaultedField() {
-            return options.path(MISSING).isIntegralNumber()
-                            && !options.has(SCRIPT)
-                            && options.path(FIELD).isString()
-                    ? Optional.of(options.path(FIELD).asString())
-                    : Optional.empty();
+            return options.has(MISSING) ? options.path(FIELD).stringValueOpt() : Optional.empty();
         }
 
         boolean isOnlyAScript() {
             return options.has(SCRIPT) && !options.has(FIELD);
         }
 
-        String text(Set<String> complete, boolean guarding) {
+        boolean canBeExact(JsonNode mappings, Set<String> derived) {
+            if (kind.equals(MULTI_TERMS)) {
+                // A document that lacks one of the values has no key.
+                List<JsonNode> parts = options.path(TERMS).valueStream().toList();
+                return parts.stream().allMatch(part -> readsOnlyRecords(part, derived) && !part.has(SCRIPT))
+                        && parts.stream().anyMatch(part -> !part.has(MISSING));
+            }
+            if (isOnlyAScript()) {
+                return kind.equals(TERMS)
+                        && !options.has(MISSING)
+                        && TombstoneDocuments.canScriptsTell(mappings)
+                        && guardedScript().isPresent();
+            }
+            return readsOnlyRecords(options, derived)
+                    && !(options.has(MISSING)
+                            && (!kind.equals(TERMS) || options.has(SCRIPT) || options.has("execution_hint")));
+        }
+
+        private static boolean readsOnlyRecords(JsonNode values, Set<String> derived) {
+            return values.path(FIELD)
+                    .stringValueOpt()
+                    .filter(field ->
+                            !FIELDS_OF_TOMBSTONES.contains(field) && !derived.contains(field.split("\\.", 2)[0]))
+                    .isPresent();
+        }
+
+        /** Without it any other value than a whole number would give other keys, or no error. */
+        boolean needsItsDefault(Set<String> complete) {
+            return defaultedField().filter(complete::contains).isPresent()
+                    && !options.path(MISSING).isIntegralNumber();
+        }
+
+        private Optional<JsonNode> guardedScript() {
+            JsonNode script = options.path(SCRIPT);
+            if (script instanceof ObjectNode given) {
+                return guarded(given.path(SOURCE))
+                        .filter(_ -> given.path("lang").asString("painless").equals("painless"))
+                        .map(source -> given.deepCopy().put(SOURCE, source));
+            }
+            return guarded(script).map(Reply.JSON::stringNode);
+        }
+
+        String text(Set<String> complete) {
             ObjectNode changed = options.deepCopy();
-            JsonNode script = changed.path(SCRIPT);
             if (defaultedField().filter(complete::contains).isPresent()) {
                 changed.remove(MISSING);
-            } else if (guarding && isOnlyAScript()) {
-                guarded(script).ifPresent(source -> changed.put(SCRIPT, source));
-                if (script instanceof ObjectNode given
-                        && given.path("lang").asString("painless").equals("painless")) {
-                    guarded(given.path(SOURCE)).ifPresent(source -> given.put(SOURCE, source));
-                }
+            } else if (isOnlyAScript()) {
+                changed.set(SCRIPT, guardedScript().orElseThrow());
             }
             return changed.toString();
         }
     }
 
     /**
+     * Empty if it is refused.
+     *
      * @param mappings the layout's, which are read only if they matter
-     * @param isComplete whether every record has a number in this field now. If so, {@code missing} would serve only the tombstones.
+     * @param isComplete whether every record, and every document that is nested at these paths, has a number in this field now. If so,
+     *     {@code missing} would serve only the tombstones.
      * @param search sends a body, and may be called twice
      */
-    static <T> T search(
-            String body, Supplier<JsonNode> mappings, Predicate<String> isComplete, Function<String, T> search) {
-        List<Terms> found = body.contains(LEAST) ? findIn(body) : List.of();
-        if (found.stream()
-                .noneMatch(
-                        terms -> terms.isOnlyAScript() || terms.defaultedField().isPresent())) {
-            return search.apply(body);
+    static <T> Optional<T> search(
+            String body,
+            Supplier<JsonNode> mappings,
+            BiPredicate<String, List<String>> isComplete,
+            Function<String, T> search) {
+        List<Terms> found = new ArrayList<>();
+        List<String> derivedInBody = new ArrayList<>();
+        if (!(body.contains(LEAST) || body.contains("\\u")) || !find(body, found, derivedInBody) || found.isEmpty()) {
+            return Optional.of(search.apply(body));
         }
         JsonNode mapped = mappings.get();
-        EmptyBuckets buckets = new EmptyBuckets(body, found, TombstoneDocuments.canScriptsTell(mapped));
-        // Nested documents lack fields too, in any index, and no count of records shows that.
-        boolean hasNested = hasNested(mapped);
+        Set<String> derived = Stream.concat(derivedInBody.stream(), mapped.path(DERIVED).propertyNames().stream())
+                .collect(Collectors.toSet());
+        if (!found.stream().allMatch(terms -> terms.canBeExact(mapped, derived))) {
+            return Optional.empty();
+        }
+        List<String> nested = nestedPaths("", mapped).toList();
         Set<String> complete = found.stream()
                 .flatMap(terms -> terms.defaultedField().stream())
                 .distinct()
-                .filter(field -> !hasNested && isComplete.test(field))
+                .filter(field -> isComplete.test(field, nested))
                 .collect(Collectors.toSet());
+        if (found.stream().anyMatch(terms -> terms.needsItsDefault(complete))) {
+            return Optional.empty();
+        }
+        EmptyBuckets buckets = new EmptyBuckets(body, found);
         T reply = search.apply(buckets.rewritten(complete));
         // A record that lacks one may have come meanwhile.
-        return complete.stream().allMatch(isComplete) ? reply : search.apply(buckets.rewritten(Set.of()));
+        Set<String> still = complete.stream()
+                .filter(field -> isComplete.test(field, nested))
+                .collect(Collectors.toSet());
+        return Optional.of(still.equals(complete) ? reply : search.apply(buckets.rewritten(still)));
     }
 
-    private static boolean hasNested(JsonNode mapping) {
-        return mapping.path("type").asString("").equals("nested")
-                || mapping.path("properties").valueStream().anyMatch(EmptyBuckets::hasNested);
+    private static Stream<String> nestedPaths(String path, JsonNode mapping) {
+        return Stream.concat(
+                Stream.of(path).filter(_ -> mapping.path("type").asString("").equals("nested")),
+                mapping.path("properties")
+                        .propertyStream()
+                        .flatMap(field ->
+                                nestedPaths((path.isEmpty() ? "" : path + ".") + field.getKey(), field.getValue())));
     }
 
-    /** None in a body that is no JSON, of which OpenSearch says what is wrong. */
-    private static List<Terms> findIn(String body) {
-        List<Terms> found = new ArrayList<>();
+    /** False for a body that is no JSON, of which OpenSearch says what is wrong. */
+    private static boolean find(String body, List<Terms> found, List<String> derived) {
         int characters = 0;
         try (JsonParser parser = Reply.JSON.createParser(body)) {
             for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
-                if (token == JsonToken.START_OBJECT && isOfTerms(parser.streamReadContext())) {
+                TokenStreamContext place = parser.streamReadContext();
+                if (token == JsonToken.PROPERTY_NAME
+                        && DERIVED.equals(place.getParent().currentName())) {
+                    derived.add(place.currentName());
+                } else if (token == JsonToken.START_OBJECT && isOfTerms(place)) {
+                    String kind = place.getParent().currentName();
                     int start = offset(parser);
-                    int end = offset(parser.skipChildren()) + 1;
-                    if (characters + end - start <= MOST_CHARACTERS
-                            && Reply.JSON.readTree(body.substring(start, end)) instanceof ObjectNode options
-                            && options.path(LEAST).asLong(1) == 0) {
+                    boolean showsEmptyOnes = passOptions(parser);
+                    int end = offset(parser) + 1;
+                    if (showsEmptyOnes) {
                         characters += end - start;
-                        found.add(new Terms(start, end, options));
+                        String options = characters <= MOST_CHARACTERS ? body.substring(start, end) : null;
+                        found.add(new Terms(kind, start, end, IndexAdmin.object(options)));
                     }
                 }
             }
-            return found;
+            return true;
         } catch (JacksonException _) {
-            return List.of();
+            return false;
         }
     }
 
-    /** Whether the object is at {@code aggs.NAME.terms}. */
+    /** Says whether they ask for empty buckets. OpenSearch also takes the number as a string, and cuts off a fraction. */
+    private static boolean passOptions(JsonParser parser) {
+        boolean showsEmptyOnes = false;
+        for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+            parser.nextToken();
+            showsEmptyOnes |= name.equals(LEAST) && parser.getValueAsDouble(1) < 1;
+            parser.skipChildren();
+        }
+        return showsEmptyOnes;
+    }
+
+    /** Whether the object is at {@code aggs.NAME.terms}, or the like. */
     private static boolean isOfTerms(TokenStreamContext object) {
         TokenStreamContext aggregation = object.getParent();
-        if (!"terms".equals(aggregation.currentName())) {
+        if (!aggregation.inObject() || !KINDS.contains(aggregation.currentName())) {
             return false;
         }
         TokenStreamContext holder = aggregation.getParent().getParent();
@@ -146,7 +222,7 @@ record EmptyBuckets(String body, List<Terms> found, boolean guarding) {
         StringBuilder text = new StringBuilder();
         int copied = 0;
         for (Terms terms : found) {
-            text.append(body, copied, terms.start()).append(terms.text(complete, guarding));
+            text.append(body, copied, terms.start()).append(terms.text(complete));
             copied = terms.end();
         }
         return text.append(body, copied, body.length()).toString();

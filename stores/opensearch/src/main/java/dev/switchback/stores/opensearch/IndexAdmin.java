@@ -158,7 +158,15 @@ final class IndexAdmin {
                     .requireAcknowledged();
         }
         ArrayNode actions = Reply.JSON.createArrayNode();
-        index.path("aliases").forEachEntry((alias, definition) -> add(actions, name, alias, hiding(definition)));
+        // From here on its documents are being replaced, so a writer must fail, and not be overwritten.
+        index.path("aliases")
+                .forEachEntry((alias, definition) -> add(
+                        actions,
+                        name,
+                        alias,
+                        alias.equals(layout.plan().alias())
+                                ? hiding(definition).put(WRITABLE, false)
+                                : hiding(definition)));
         add(actions, name, ownAlias(layout), hiding(Reply.JSON.createObjectNode()));
         apply(actions);
     }
@@ -196,6 +204,7 @@ final class IndexAdmin {
                 .filter(alias -> alias.equals(ownAlias(layout))
                         || alias.startsWith(ownAlias(layout) + MARKER)
                         || alias.startsWith(ownAlias(layout) + COPIED)
+                        || alias.equals(ownAlias(layout) + AliasVersions.DOUBTED)
                         || OpenSearchWriteAliases.isLaterDoor(layout, alias)
                         || Primaries.isRunAlias(layout, alias))
                 .toList();

@@ -245,6 +245,16 @@ final class OpenSearchStore implements SearchStore {
     }
 
     @Override
+    public Optional<Blocker> obstacleToCutover(IndexLayout layout) {
+        List<IndexAdmin.Held> layouts = indexes.layouts(layout.plan().index());
+        return ServingDefinition.among(layouts, layout.plan())
+                .flatMap(serving -> layouts.stream()
+                        .filter(held -> held.name().equals(layout.concreteIndex()))
+                        .findFirst()
+                        .flatMap(held -> serving.obstacleTo(layout, held)));
+    }
+
+    @Override
     public void drop(IndexLayout layout) {
         shutter(layout).removeSide(layout);
         if (aliases(layout).rescue(layout)) {

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -45,17 +46,23 @@ final class ScratchIndexTrial {
 
     Rehearsed run(boolean first, List<Document> sample, Planned planned) {
         new Balancers(cluster).undeclared().ifPresent(blockers::add);
-        IndexDesign design = new IndexDesign(null, 0);
+        IndexDesign design;
         Set<String> unmatchedFields = Set.of();
         if (plan.existing() == null) {
             checkNames(first, null);
-            tryOut(given("settings", plan.settings()), given("mappings", plan.mappings()), sample);
+            ObjectNode settings = given("settings", plan.settings());
+            Optional<ServingDefinition> serving = ServingDefinition.among(indexes.layouts(plan.index()), plan);
+            Optional<IndexDesign.Predecessor> predecessor = serving.map(each -> each.asPredecessor(settings));
+            design = new IndexDesign(null, 0, predecessor.orElse(null));
+            tryOut(ServingDefinition.settingsOf(plan, design), given("mappings", plan.mappings()), sample)
+                    .ifPresent(filled -> serving.ifPresent(each ->
+                            each.notes(predecessor.orElseThrow(), filled).forEach(notes::add)));
         } else {
             Adoption adoption = new Adoption(cluster, indexes, plan, plan.existing());
             checkNames(first, adoption.name());
             adoption.check(blockers, notes);
             refuseIfBlocked();
-            tryOut(
+            var _ = tryOut(
                     IndexAdmin.contentSettings(adoption.index()),
                     adoption.index().path("mappings").asObject(),
                     sample);
@@ -124,7 +131,8 @@ final class ScratchIndexTrial {
         }
     }
 
-    private void tryOut(ObjectNode settings, ObjectNode mappings, List<Document> sample) {
+    /** Gives the scratch index as the sample has left it, unless something stands against it. */
+    private Optional<JsonNode> tryOut(ObjectNode settings, ObjectNode mappings, List<Document> sample) {
         if (plan.existing() == null && mappings.path("properties").has(TombstoneDocuments.FIELD)) {
             blockers.add(Blocker.of(
                     "bad_index",
@@ -144,7 +152,7 @@ final class ScratchIndexTrial {
                     "bad_index",
                     "OpenSearch refuses the index: " + made.fault().reason().replace(scratch, plan.index()),
                     "correct the plan's settings or mappings"));
-            return;
+            return Optional.empty();
         }
         try {
             if (!made.json().path("shards_acknowledged").asBoolean(false)) {
@@ -162,12 +170,14 @@ final class ScratchIndexTrial {
                             "an index template gives the alias " + other + " to indexes named " + plan.index()
                                     + "-*, and it would show each document twice",
                             "take the alias out of the template, or give the plan's index another 'name'")));
-            if (blockers.isEmpty()) {
-                trySample(alias, sample);
-                JsonNode filled = indexes.describe(scratch).path(scratch);
-                noteGuesses(index, filled);
-                new UserAliases(cluster, indexes, plan).rehearse(scratch, filled, blockers, notes);
+            if (!blockers.isEmpty()) {
+                return Optional.empty();
             }
+            trySample(alias, sample);
+            JsonNode filled = indexes.describe(scratch).path(scratch);
+            noteGuesses(index, filled);
+            new UserAliases(cluster, indexes, plan).rehearse(scratch, filled, blockers, notes);
+            return Optional.of(filled);
         } finally {
             indexes.remove(scratch);
         }

@@ -18,6 +18,7 @@ import tools.jackson.databind.node.ObjectNode;
 record StrandedAliases(Cluster cluster, IndexAdmin indexes, IndexLayout layout) {
     private static final String DROPPED = "-was-dropped";
     private static final String CODE = "alias_fails";
+    private static final String DOUBTED_CODE = "aliases_unchecked";
 
     /** Those that the layout still has, before it is dropped. Their filters would be lost, and a write would make an index of their name. */
     void keep() {
@@ -76,6 +77,8 @@ record StrandedAliases(Cluster cluster, IndexAdmin indexes, IndexLayout layout) 
         return IndexAdmin.teamsAliases(layout.plan().index(), index).entrySet().stream()
                 .flatMap(alias -> veiled(alias.getKey(), alias.getValue()).stream())
                 .findFirst()
+                .or(() -> AliasVersions.doubtAbout(layout.concreteIndex(), IndexAdmin.ownAlias(layout), index)
+                        .map(doubt -> Blocker.of(DOUBTED_CODE, doubt.message(), doubt.next())))
                 .or(this::ofDroppedLayouts);
     }
 

@@ -41,6 +41,7 @@ record UserAliases(Cluster cluster, IndexAdmin indexes, IndexPlan plan) {
      * was put there to try it.
      */
     boolean pointAt(IndexLayout layout, Epoch epoch, BooleanSupplier stillServing, KeptFilter kept) {
+        AliasVersions versions = AliasVersions.read(cluster, plan.index());
         List<Held> layouts = layouts();
         if (!stillServing.getAsBoolean()) {
             return false;
@@ -73,6 +74,17 @@ record UserAliases(Cluster cluster, IndexAdmin indexes, IndexPlan plan) {
             aliasesOf(target.index()).forEach((alias, definition) -> redefine(actions, target, alias, definition));
         }
         indexes.applyDespiteBlocks(actions, layouts);
+        boolean isDoubted = target.has(ownAlias(target) + AliasVersions.DOUBTED);
+        if (!actions.isEmpty() && versions.haveSurplus(actions, layouts, indexes)) {
+            ArrayNode doubt = Reply.JSON.createArrayNode();
+            addMarker(doubt, target, ownAlias(target) + AliasVersions.DOUBTED);
+            indexes.applyDespiteBlocks(doubt, layouts);
+            isDoubted = true;
+        }
+        // It keeps a cutover from ending. After a rollback it is only a notice.
+        if (isDoubted && layouts.size() > 1 && layouts.stream().allMatch(other -> other.id() <= target.id())) {
+            obstacles.add(AliasVersions.doubt(target.name(), ownAlias(target)));
+        }
         if (!obstacles.isEmpty()) {
             throw new ProblemException(Problem.refused(obstacles));
         }

@@ -8,6 +8,7 @@ import static dev.switchback.stores.opensearch.Fixtures.layout;
 import static dev.switchback.stores.opensearch.Fixtures.pointAlias;
 import static dev.switchback.stores.opensearch.Fixtures.tombstone;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.switchback.protocol.Blocker;
@@ -25,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** What a team has attached to its index follows the layout that serves. */
@@ -298,23 +298,74 @@ class AliasesTest extends OnAServer {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void aFilterThatIsSetJustBeforeTheSwitchsOwnCallFollowsIt() throws IOException {
+    void aFilterThatIsSetJustBeforeTheSwitchsOwnCallHaltsItUntilSomebodyHasLooked() throws IOException {
         IndexLayout rebuilt = layout("hostel", 2);
         pointAlias(store, created("hostel"));
         store.create(rebuilt, () -> true);
         behind.call("PUT", "/hostel-1/_alias/hostel_own", "");
 
-        try (Proxy racing = Proxy.plain(behind.direct, (_, body, forward) -> {
-            if (body.contains("actions") && body.contains("hostel_own")) {
-                behind.call("PUT", "/hostel-1/_alias/hostel_own", "{'filter':{'term':{'team':'crimson'}}}");
-            }
-            return forward.apply(body);
-        })) {
-            pointAlias(open(racing.url()), rebuilt);
+        try (Proxy racing = racingWith("/hostel-1/_alias/hostel_own")) {
+            assertThatThrownBy(() -> pointAlias(open(racing.url()), rebuilt)).hasMessageContaining("overwritten");
+        }
+        assertThatThrownBy(() -> pointAlias(store, rebuilt)).hasMessageContaining("overwritten");
+
+        behind.call("DELETE", "/hostel-2/_alias/switchback-hostel-2.aliases-unchecked", "");
+        pointAlias(store, rebuilt);
+    }
+
+    @Test
+    void inARollbackItIsOnlyNamed() throws IOException {
+        IndexLayout first = created("hostel");
+        IndexLayout rebuilt = layout("hostel", 2);
+        store.create(rebuilt, () -> true);
+        pointAlias(store, rebuilt);
+        behind.call("PUT", "/hostel-2/_alias/hostel_own", "");
+
+        try (Proxy racing = racingWith("/hostel-2/_alias/hostel_own")) {
+            pointAlias(open(racing.url()), first);
         }
 
+        assertThat(store.failingAliases(first).orElseThrow().message()).contains("overwritten");
+    }
+
+    @Test
+    void anotherAliasThatComesAtThatMomentHaltsNothing() throws IOException {
+        IndexLayout rebuilt = layout("hostel", 2);
+        pointAlias(store, created("hostel"));
+        store.create(rebuilt, () -> true);
+        behind.call("PUT", "/hostel-1/_alias/hostel_own", "");
+
+        try (Proxy racing = racingWith("/hostel-1/_alias/hostel_late")) {
+            pointAlias(open(racing.url()), rebuilt);
+        }
+        pointAlias(store, rebuilt);
+
         assertThat(aliasesOf(rebuilt).toString()).contains("crimson");
+    }
+
+    /** Gives this alias a filter just before the call that moves {@code hostel_own}. */
+    private static Proxy racingWith(String path) throws IOException {
+        return Proxy.plain(behind.direct, (_, body, forward) -> {
+            if (body.contains("actions") && body.contains("hostel_own")) {
+                behind.call("PUT", path, "{'filter':{'term':{'team':'crimson'}}}");
+            }
+            return forward.apply(body);
+        });
+    }
+
+    @Test
+    void anAdoptedIndexsWriterFailsFromTheAttachOn() {
+        behind.call("PUT", "/inn_v1", "{'aliases':{'inn':{}}}");
+        IndexPlan plan = adopting("inn", "inn");
+        store.create(
+                new IndexLayout(
+                        new LayoutId(1),
+                        plan,
+                        store.rehearse(plan, true, List.of(), NO_RECORDS).design()),
+                () -> true);
+
+        assertThat(behind.attempt("PUT", "/inn/_doc/1", "{'team':'late'}").status())
+                .isEqualTo(400);
     }
 
     @Test

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** A search gets the answer of a plain index that has the same documents and no tombstones. */
@@ -80,7 +79,6 @@ class LiveOnlyTest extends OnAServer {
                 "'script':'doc.team.value'",
                 "'script':{'lang':'painless','source':'if (doc.team.empty) { params.none } else if (doc.age.value > 0) { doc.team.value }','params':{'none':'-'}}",
                 "'script':'doc.age.value % 3','value_type':'long'",
-                "'script':'long of(long n) { n % 2 } of(1)'",
                 "'field':'team','script':'_value + 1'",
                 "'field':'team','missing':'none','order':{'_key':'asc'},'size':2",
                 "'field':'age','missing':-1,'order':{'_key':'asc'}",
@@ -116,17 +114,19 @@ class LiveOnlyTest extends OnAServer {
     }
 
     @Test
-    void aMissingValueThatChangesTheAnswerStays() {
+    void aDefaultThatIsNoWholeNumberStaysIfARecordNeedsIt() {
         String terms = "'a':{'terms':{'field':'age','missing':%s,'min_doc_count':0,'size':1}}";
+        assertRefused(terms.formatted("'N/A'"));
+
+        store.write(LAYOUT, WriteAliases.FIRST, List.of(document("lacking", 1, "{'team':'t2'}")));
+        store.refresh(LAYOUT);
+
         assertThat(aggregations(terms.formatted("0.5")).at("/a/buckets/0/key").isFloatingPointNumber())
                 .isTrue();
-        assertThat(store.search(LAYOUT, Map.of(), json("{'aggs':{" + terms.formatted("'N/A'") + "}}"))
-                        .status())
-                .isEqualTo(400);
     }
 
     @Test
-    void aScriptRunsAsItIsInALayoutOfTheReleaseBefore() {
+    void aScriptIsRefusedInALayoutWhoseTombstonesItCannotTell() {
         JsonNode aliases = behind.call("GET", "/graves-1/_alias", "").at("/graves-1/aliases");
         behind.call("DELETE", "/graves-1", "");
         behind.call(
@@ -136,7 +136,8 @@ class LiveOnlyTest extends OnAServer {
                         + aliases + "}");
         behind.call("PUT", "/graves-1/_doc/1?refresh=true", "{'age':7}");
 
-        assertThat(aggregations("'a':{'terms':{'script':'doc.age.value','min_doc_count':0}}")
+        assertRefused("'a':{'terms':{'script':'doc.age.value','min_doc_count':0}}");
+        assertThat(aggregations("'a':{'terms':{'script':'doc.age.value'}}")
                         .at("/a/buckets/0/key")
                         .asString())
                 .isEqualTo("7");
@@ -148,10 +149,43 @@ class LiveOnlyTest extends OnAServer {
         return Reply.JSON.readTree(result.body()).path("aggregations");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'terms':{'script':'String of(def d) { d.team.value } of(doc)'",
+                "'terms':{'script':{'id':'stored'}",
+                "'terms':{'script':{'lang':'expression','source':'1'}",
+                "'terms':{'script':'doc.team.value','missing':'none'",
+                "'terms':{'field':'age','missing':0.5",
+                "'terms':{'field':'team','missing':'none','execution_hint':'map'",
+                "'terms':{'field':'_id'",
+                "'multi_terms':{'terms':[{'field':'age'},{'script':'doc.team.value'}]",
+                "'multi_terms':{'terms':[{'field':'age','missing':-1},{'field':'team','missing':'none'}]"
+            })
+    void aFormThatWouldMeetTombstonesIsRefused(String begun) {
+        assertRefused("'a':{" + begun + ",'min_doc_count':0}}");
+        assertRefused("'a':{" + begun + ",'min_doc_\\u0063ount':'0'}}");
+    }
+
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void aScriptWithAFunctionMeetsNoTombstoneEither() {
-        assertAnsweredAsByAPlainIndex(withEmptyBuckets("'script':'String of(def d) { d.team.value } of(doc)'"));
+    void severalTermsAreExactIfOneHasNoDefault() {
+        assertAnsweredAsByAPlainIndex("'query':{'term':{'age':7}},'aggs':{'a':{'multi_terms':{'min_doc_count':0,"
+                + "'order':{'_key':'asc'},'terms':[{'field':'age','missing':-1},{'field':'team'}]}}}");
+    }
+
+    @Test
+    void aNestedFieldThatNoDocumentHasChangesNothing() {
+        for (String index : List.of("graves-1", "no_graves")) {
+            behind.call("PUT", "/" + index + "/_mapping", "{'properties':{'lines':{'type':'nested'}}}");
+        }
+
+        assertAnsweredAsByAPlainIndex(withEmptyBuckets("'field':'age','missing':-1,'order':{'_key':'asc'}"));
+    }
+
+    private void assertRefused(String asked) {
+        SearchStore.Result result = store.search(LAYOUT, Map.of(), json("{'size':0,'aggs':{" + asked + "}}"));
+        assertThat(result.status()).as(result.body()).isEqualTo(400);
+        assertThat(result.body()).contains("[min_doc_count] is not allowed here");
     }
 
     private static String withEmptyBuckets(String terms) {

@@ -50,6 +50,13 @@ record PostgresSource(FeedCalls calls, DatasetShard datasetShard, LayoutId layou
     }
 
     @Override
+    public long incompleteRecords() {
+        return calls.ifInstalled(session -> List.of(session.number(statement("incomplete"), layout.value()))).stream()
+                .findFirst()
+                .orElse(0L);
+    }
+
+    @Override
     public Optional<State> look(IndexPlan plan) {
         try (Session session = datasetShard.server().background()) {
             session.awaitRepliesFor(REPLY_LIMIT);

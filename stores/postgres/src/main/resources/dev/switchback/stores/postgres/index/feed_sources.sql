@@ -132,6 +132,9 @@ UPDATE ${feed}.layouts SET source = source || jsonb_build_object('stale swap ' |
 -- name: unchanged
 SELECT EXISTS (SELECT FROM ${feed}.layouts l WHERE layout = ? AND source IS NOT NULL AND NOT EXISTS (SELECT FROM ${feed}.source_changes(source, ${now})))
 
+-- name: incomplete
+SELECT count(*) FROM (SELECT FROM ${feed}.standing_misfits WHERE layout = ? LIMIT 10000) some_misfits
+
 -- name: reads_as_mirrored
 -- For a move's new shard, which has no feed before contract. Until an amendment the old store lacks a renamed label, the loss of a
 -- partition, and the rows that came with one.

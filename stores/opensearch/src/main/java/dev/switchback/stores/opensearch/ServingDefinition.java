@@ -1,0 +1,155 @@
+package dev.switchback.stores.opensearch;
+
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.search.AliasCodes;
+import dev.switchback.protocol.search.IndexDesign;
+import dev.switchback.protocol.search.IndexLayout;
+import dev.switchback.protocol.search.IndexPlan;
+import dev.switchback.stores.opensearch.IndexAdmin.Held;
+import dev.switchback.stores.opensearch.IndexTraits.Trait;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * What the serving layout is like now, which its team may have changed since any plan was written. A rebuild carries the settings that
+ * limit or steer searches, and its plan names every other difference. A change after its start stops its cutover.
+ */
+record ServingDefinition(Held serving) {
+    private static final Pattern CARRIED = Pattern.compile(
+            "index\\.(max_|query\\.|query_string\\.|highlight\\.|analyze\\.|knn\\.(algo_param|advanced)\\.|mapping\\.[a-z_]+\\.limit).*");
+
+    private static final int MOST_NAMED = 40;
+    private static final int LONGEST_VALUE = 80;
+
+    static Optional<ServingDefinition> among(List<Held> layouts, IndexPlan plan) {
+        return layouts.stream()
+                .filter(each -> each.has(plan.alias()))
+                .findFirst()
+                .map(ServingDefinition::new);
+    }
+
+    /** The plan's, and those that were carried. */
+    static ObjectNode settingsOf(IndexPlan plan, IndexDesign design) {
+        ObjectNode settings = IndexAdmin.object(plan.settings());
+        IndexDesign.Predecessor predecessor = design.predecessor();
+        return predecessor == null ? settings : settings.setAll(IndexAdmin.object(predecessor.carriedSettings()));
+    }
+
+    IndexDesign.Predecessor asPredecessor(JsonNode plannedSettings) {
+        Set<String> given = new HashSet<>();
+        addNames("", plannedSettings, given);
+        ObjectNode carried = Reply.JSON.createObjectNode();
+        serving.index().path("settings").forEachEntry((name, value) -> {
+            if (CARRIED.matcher(name).matches() && !given.contains(name)) {
+                carried.set(name, value);
+            }
+        });
+        return new IndexDesign.Predecessor(
+                carried.toString(), traits().all().stream().map(Trait::hash).toList());
+    }
+
+    /** A setting may be spelled flat or nested, with its prefix or without. */
+    private static void addNames(String name, JsonNode settings, Set<String> names) {
+        names.add(name.startsWith("index.") ? name : "index." + name);
+        settings.forEachEntry((key, value) -> addNames(name.isEmpty() ? key : name + "." + key, value, names));
+    }
+
+    /** For a plan, whose index has been made and given a sample. */
+    Stream<String> notes(IndexDesign.Predecessor predecessor, JsonNode planned) {
+        IndexTraits next = new IndexTraits(planned);
+        List<String> carried = IndexAdmin.object(predecessor.carriedSettings())
+                .propertyStream()
+                .map(each -> each.getKey() + " = " + each.getValue())
+                .toList();
+        List<Trait> differing =
+                traits().all().stream().filter(trait -> !next.has(trait)).toList();
+        List<String> lacked = differing.stream()
+                .filter(trait -> next.valueOf(trait.name()).isEmpty())
+                .map(ServingDefinition::inWords)
+                .toList();
+        List<String> changed = differing.stream()
+                .flatMap(trait -> next.valueOf(trait.name()).map(now -> inWords(trait) + " to " + cut(now)).stream())
+                .toList();
+        return Stream.of(
+                        note(
+                                "the new layout will get these settings of " + serving.name()
+                                        + ", unless the plan gives them",
+                                carried),
+                        note("the planned index lacks what " + serving.name() + " has now", lacked),
+                        note("the planned index changes what " + serving.name() + " has now", changed))
+                .flatMap(Optional::stream);
+    }
+
+    private static Optional<String> note(String words, List<String> items) {
+        return items.isEmpty() ? Optional.empty() : Optional.of(words + ": " + listed(items));
+    }
+
+    /** What has changed here since the rebuild began, and not in its layout. */
+    Optional<Blocker> obstacleTo(IndexLayout layout, Held held) {
+        IndexDesign.Predecessor predecessor = layout.design().predecessor();
+        if (held.id() <= serving.id()) {
+            return Optional.empty();
+        }
+        IndexTraits now = traits();
+        IndexTraits next = new IndexTraits(held.index());
+        List<String> changes =
+                predecessor == null ? uncarried(layout.plan(), next) : changesSince(predecessor, now, next);
+        return changes.isEmpty()
+                ? Optional.empty()
+                : Optional.of(Blocker.of(
+                        AliasCodes.SERVING_INDEX_CHANGED,
+                        "searches would lose what was done to " + serving.name() + ", and not to " + held.name() + ": "
+                                + listed(changes),
+                        "do the same to " + held.name()
+                                + "; or run rollback --all, and start again with a plan that has what you want"));
+    }
+
+    /** Of a rebuild that 0.6 began, nobody knows what its plan has left out on purpose. */
+    private List<String> uncarried(IndexPlan plan, IndexTraits next) {
+        JsonNode due = IndexAdmin.object(
+                asPredecessor(IndexAdmin.object(plan.settings())).carriedSettings());
+        return traits().all().stream()
+                .filter(trait ->
+                        due.has(trait.name()) && next.valueOf(trait.name()).isEmpty())
+                .map(ServingDefinition::inWords)
+                .toList();
+    }
+
+    private static List<String> changesSince(IndexDesign.Predecessor predecessor, IndexTraits now, IndexTraits next) {
+        Set<Integer> before = new HashSet<>(predecessor.traits());
+        JsonNode carried = IndexAdmin.object(predecessor.carriedSettings());
+        Stream<String> made = now.all().stream()
+                .filter(trait -> !before.contains(trait.hash()) && !trait.mayBeGuessed() && !next.has(trait))
+                .map(ServingDefinition::inWords);
+        Stream<String> reset = next.all().stream()
+                .filter(trait -> carried.has(trait.name())
+                        && before.contains(trait.hash())
+                        && now.valueOf(trait.name()).isEmpty())
+                .map(trait -> trait.name() + " was reset");
+        return Stream.concat(made, reset).toList();
+    }
+
+    private IndexTraits traits() {
+        return new IndexTraits(serving.index());
+    }
+
+    private static String inWords(Trait trait) {
+        return trait.name() + " (" + cut(trait.value()) + ")";
+    }
+
+    private static String cut(String value) {
+        return value.length() > LONGEST_VALUE ? value.substring(0, LONGEST_VALUE) + "..." : value;
+    }
+
+    private static String listed(List<String> items) {
+        return items.stream().limit(MOST_NAMED).collect(Collectors.joining(", "))
+                + (items.size() > MOST_NAMED ? ", and " + (items.size() - MOST_NAMED) + " more" : "");
+    }
+}

@@ -1,0 +1,111 @@
+package dev.switchback.stores.opensearch;
+
+import static dev.switchback.stores.opensearch.Fixtures.MAPPINGS;
+import static dev.switchback.stores.opensearch.Fixtures.building;
+import static dev.switchback.stores.opensearch.Fixtures.document;
+import static dev.switchback.stores.opensearch.Fixtures.layout;
+import static dev.switchback.stores.opensearch.Fixtures.pointAlias;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.search.IndexLayout;
+import dev.switchback.protocol.search.IndexPlan;
+import dev.switchback.stores.api.SearchStore;
+import dev.switchback.stores.api.WriteAliases;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+
+/** A rebuild loses nothing that was done to the serving index behind its plan's back. */
+class ServingDefinitionTest extends OnAServer {
+    private static final String LIVE = "{'index.max_result_window':50000,'index.query.default_field':['name']}";
+    private static final String RAW_NAME =
+            "{'properties':{'name':{'type':'text','fields':{'raw':{'type':'keyword'}}}}}";
+
+    private IndexLayout serving;
+    private List<String> notes;
+
+    @BeforeEach
+    void serve() {
+        serving = created("lamps");
+        pointAlias(store, serving);
+    }
+
+    private IndexLayout rebuilt(String settings, String mappings) {
+        IndexPlan plan = building("lamps", settings, mappings);
+        SearchStore.Rehearsed found = store.rehearse(plan, false, List.of(), NO_RECORDS);
+        notes = found.notes();
+        IndexLayout layout = new IndexLayout(new LayoutId(2), plan, found.design());
+        store.create(layout, () -> true);
+        return layout;
+    }
+
+    @Test
+    void settingsOfSearchesAreCarriedUnlessThePlanGivesThem() {
+        behind.call("PUT", "/lamps-1/_settings", LIVE);
+
+        IndexLayout layout = rebuilt("{'index':{'query':{'default_field':'team'}}}", MAPPINGS);
+
+        JsonNode settings =
+                behind.call("GET", "/lamps-2/_settings?flat_settings=true", "").at("/lamps-2/settings");
+        assertThat(settings.path("index.max_result_window").asInt()).isEqualTo(50000);
+        assertThat(settings.path("index.query.default_field").asString()).isEqualTo("team");
+        assertThat(notes).anyMatch(note -> note.contains("will get") && note.contains("max_result_window"));
+        assertThat(store.obstacleToCutover(layout)).isEmpty();
+    }
+
+    @Test
+    void thePlanNamesEveryOtherDifferenceAndIsThenFollowed() {
+        behind.call("PUT", "/lamps-1/_mapping", RAW_NAME);
+        behind.call("PUT", "/lamps-1/_settings", "{'index.refresh_interval':'30s'}");
+
+        IndexLayout layout = rebuilt("{}", MAPPINGS.replace("long", "integer"));
+
+        assertThat(String.join("\n", notes))
+                .contains(
+                        "the field name.raw (keyword)",
+                        "index.refresh_interval (30s)",
+                        "the field age (long) to integer");
+        assertThat(store.obstacleToCutover(layout)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            _settings | {'index.max_result_window':70000}                                | max_result_window
+            _settings | {'index.query.default_field':null}                               | default_field was reset
+            _mapping  | {'properties':{'name':{'type':'text','fields':{'raw':{'type':'keyword'}}}}} | name.raw
+            _mapping  | {'properties':{'years':{'type':'alias','path':'age'}}}           | years
+            _mapping  | {'properties':{'team':{'type':'keyword','ignore_above':9}}}      | ignore_above of team""")
+    void aChangeAfterTheStartStopsCutoverUntilBothHaveIt(String part, String change, String named) {
+        behind.call("PUT", "/lamps-1/_settings", LIVE);
+        IndexLayout layout = rebuilt("{}", MAPPINGS);
+
+        behind.call("PUT", "/lamps-1/" + part, change);
+        assertThat(store.obstacleToCutover(layout).orElseThrow().message()).contains(named);
+
+        behind.call("PUT", "/lamps-2/" + part, change);
+        assertThat(store.obstacleToCutover(layout)).isEmpty();
+    }
+
+    @Test
+    void neitherAGuessedFieldNorAChangeOfTheNewLayoutStopsIt() {
+        IndexLayout layout = rebuilt("{}", "{'dynamic':false}");
+
+        store.write(serving, WriteAliases.FIRST, List.of(document("1", 1, "{'remark':'new','size':{'cm':3}}")));
+        behind.call("PUT", "/lamps-2/_settings", "{'index.number_of_replicas':0}");
+
+        assertThat(store.obstacleToCutover(layout)).isEmpty();
+    }
+
+    @Test
+    void aRebuildThatTheReleaseBeforeBeganMustBeGivenTheSettings() {
+        behind.call("PUT", "/lamps-1/_settings", LIVE);
+        IndexLayout layout = layout("lamps", 2);
+        store.create(layout, () -> true);
+
+        assertThat(store.obstacleToCutover(layout).orElseThrow().message()).contains("max_result_window");
+    }
+}
