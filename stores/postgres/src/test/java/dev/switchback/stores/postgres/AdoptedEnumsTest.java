@@ -1,12 +1,14 @@
 package dev.switchback.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.stores.api.StoreException;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Adopting a table must not keep its application from replacing an enum. */
 class AdoptedEnumsTest {
@@ -35,6 +37,24 @@ class AdoptedEnumsTest {
 
             assertThat(rig.upgrade().readmit().get("1").record()).isEqualTo(before);
             assertThat(rig.patch("1", "{\"stage\": \"gone\"}").record()).contains("gone");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void soIsOneInAUniqueKey() throws SQLException {
+        try (Rig rig = new Rig("""
+                CREATE TYPE stage AS ENUM ('draft', 'live');
+                CREATE TABLE articles (id int PRIMARY KEY, stage stage UNIQUE); INSERT INTO articles VALUES (1, 'draft')""", Json.MAPPER.readTree("{\"articles\": [\"id\"]}")).adopt()) {
+            assertThatCode(() -> rig.database.alter(
+                            "BEGIN; ALTER TABLE articles ALTER stage TYPE text; DROP TYPE stage; COMMIT"))
+                    .doesNotThrowAnyException();
+
+            assertThat(rig.upgrade()
+                            .readmit()
+                            .patch("1", "{\"stage\": \"gone\"}")
+                            .record())
+                    .contains("gone");
         }
     }
 }

@@ -49,7 +49,12 @@ class BypassTest {
         assertThat(advice(rig.verify().verify())).containsExactly(Remedies.REPAIR_FROM_OLD);
         assertThat(advice(rig.repair(RepairSource.OLD))).isEmpty();
 
-        rig.rollBack();
+        writePastOurTriggers("tasks", 2);
+        assertThat(advice(rig.verify())).containsExactly(Remedies.REPAIR_FROM_NEW);
+        assertThat(advice(rig.rollBack().verify())).isEmpty();
+        assertThat(rig.database.texts("SELECT tries FROM jobs")).containsExactly("7", "7");
+
+        rig.database.write("UPDATE jobs SET tries = 0");
         writePastOurTriggers("tasks", 2);
         assertThat(advice(rig.verify())).containsExactly(Remedies.REPAIR_FROM_NEW);
     }

@@ -2,6 +2,7 @@ package dev.switchback.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation;
@@ -52,6 +53,22 @@ class ForbiddenDropTest {
             rig.mirror();
             assertThat(rig.database.schema()).isEqualTo(before);
             assertThat(rig.migrate(split).contract().get("7").record()).contains("seven");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aSplitIsRemovedThoughAllDdlIsRefused() throws SQLException {
+        try (Rig rig = new Rig(BOXES, TABLES).adopt()) {
+            rig.migrate(Fixtures.plan(Json.MAPPER.readTree(SPLIT))).database.alterAsSuperuser("""
+                    CREATE FUNCTION frozen() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'the schema is frozen'; END $$;
+                    CREATE EVENT TRIGGER frozen ON ddl_command_start EXECUTE FUNCTION frozen()""");
+
+            Throwable refusal = catchThrowable(rig::discard);
+
+            // This holds today, and its failure would be no AssertionError.
+            rig.database.write(WRITES);
+            assertThat(refusal).isNull();
         }
     }
 

@@ -107,6 +107,21 @@ class OnlyCopyTest {
     }
 
     @Test
+    void afterCutoverItGivesThoseRowsToTheOldLayoutAndSavesWhatTheyReplace() throws SQLException {
+        try (Rig rig = new Rig(JOBS, OF_JOBS).adopt().migrate(toTasks(""))) {
+            rig.database.alter(pastOurTriggers("tasks", "UPDATE tasks SET tries = 7 WHERE id = 2"));
+
+            rig.verify().discard().release();
+
+            assertThat(rig.database.texts("SELECT tries FROM jobs ORDER BY id")).containsExactly("0", "7");
+            assertThat(kept(
+                            rig.database,
+                            "fields ->> 'label', (fields ->> 'rows')::jsonb #>> '{public.jobs, 0, tries}'"))
+                    .containsExactly("switchback_things.repairs 2 0");
+        }
+    }
+
+    @Test
     void releaseKeepsWhatARepairSaved() throws SQLException {
         try (Rig rig = new Rig(JOBS, OF_JOBS).adopt().migrate(toTasks(""))) {
             rig.database.alter(pastOurTriggers("jobs", "UPDATE jobs SET tries = 777 WHERE id = 2"));

@@ -3,6 +3,7 @@ package dev.switchback.stores.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.switchback.stores.postgres.sql.Names;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 
@@ -13,6 +14,37 @@ class OutsidersTest {
             CREATE EXTENSION citext; CREATE TABLE rate (id int PRIMARY KEY); GRANT ALL ON rate TO PUBLIC;
             ALTER EXTENSION citext ADD TABLE rate;
             UPDATE pg_extension SET extconfig = ARRAY['rate'::regclass], extcondition = '{WHERE id > 0}' WHERE extname = 'citext';""";
+
+    @Test
+    void thePortChecksEveryCommitAndACascadeIntoANewTableHasTwoCopies() throws SQLException {
+        try (MoveRig rig = MoveRig.ofGroup(ACCOUNT + "INSERT INTO account VALUES (1), (2), (3)")
+                .start()
+                .fill()) {
+            try (PortSession migration = new PortSession(rig.old.connectOwner(), "main", Fixtures.DATASET)) {
+                assertThat(migration.enter().get("checks_every_commit").asBoolean())
+                        .isTrue();
+                commit(migration, """
+                        CREATE TABLE note (account int REFERENCES account ON DELETE CASCADE) PARTITION BY LIST (account);
+                        CREATE TABLE any_note PARTITION OF note DEFAULT; INSERT INTO note VALUES (2), (3)""");
+            }
+            rig.awaitEntries(0);
+            Database.Backup earlier = rig.backUp(rig.old);
+            try (PortSession application = new PortSession(rig.old, "main")) {
+                commit(application, "DELETE FROM account WHERE id = 1");
+                commit(application, "DELETE FROM account WHERE id = 3");
+            }
+            rig.awaitEntries(0);
+            assertThat(rig.next
+                            .getFirst()
+                            .texts("SELECT content FROM "
+                                    + Names.of(Fixtures.DATASET).move() + ".newcomers"))
+                    .containsExactly("(2)");
+
+            assertThat(rig.restore(earlier).old.texts("TABLE account UNION ALL TABLE note"))
+                    .containsExactly("2", "2");
+            assertThat(rig.amend().next.getFirst().texts("TABLE note")).containsExactly("2");
+        }
+    }
 
     @Test
     void anExtensionsRowsMustBeInBothStoresAndStaySo() throws SQLException {

@@ -88,6 +88,21 @@ class WholeTransactionTest {
         assertThat(rig.next.getFirst().texts("TABLE visits")).isEmpty();
     }
 
+    /** An agent halves a group that is rejected, and answers all of one that fails otherwise with 503. */
+    @Test
+    void separateClientsWritesThatShareACommitAreRejectedTogether() throws SQLException {
+        cutOver("").stopAgent();
+        List<String> before = rig.old.rowsOf(TABLES);
+        List<Operation> group = List.of(patch("2", "{\"balance\": 5}"), patch("3", "{\"balance\": 5, \"branch\": 99}"));
+
+        assertThatThrownBy(() -> rig.holding().write(group, Duration.ofSeconds(20)))
+                .hasMessageContaining("branch")
+                .isInstanceOfSatisfying(
+                        StoreException.class, e -> assertThat(e.kind()).isEqualTo(StoreException.Kind.REJECTED));
+
+        assertBothStoresHold(before);
+    }
+
     @Test
     void aGroupLandsWithWhatItsTriggersWroteOrNotAtAll() throws SQLException {
         cutOver(ROLL_UP).stopAgent();
@@ -95,7 +110,9 @@ class WholeTransactionTest {
         List<String> before = rig.old.rowsOf(TABLES);
         List<Operation> batch = List.of(patch("2", "{\"balance\": 5}"), patch("3", "{\"balance\": 5, \"branch\": 99}"));
         assertThatThrownBy(() -> rig.holding().writeAtomically(batch, Duration.ofSeconds(20)))
-                .hasMessageContaining("branch");
+                .hasMessageContaining("branch")
+                .isInstanceOfSatisfying(
+                        StoreException.class, e -> assertThat(e.kind()).isEqualTo(StoreException.Kind.REJECTED));
         assertRefused(batch.getLast());
         assertBothStoresHold(before);
 
