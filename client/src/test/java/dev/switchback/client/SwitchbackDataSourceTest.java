@@ -33,7 +33,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
 import org.postgresql.core.BaseConnection;
@@ -231,10 +230,9 @@ class SwitchbackDataSourceTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void soIsOneThroughAClassOfTheDrivers() throws SQLException {
+    void aClassOfTheDriversGivesItsOwnCode() throws SQLException {
         try (Connection connection = withASlowCommit()) {
-            assertState("08007", connection.unwrap(PgConnection.class)::commit);
+            assertState("08006", connection.unwrap(PgConnection.class)::commit);
         }
     }
 

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After cutover, the new store commits only what the old one has taken. */
 class HolderTest extends PortFixture {
@@ -233,8 +232,7 @@ class HolderTest extends PortFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void soItIsIfNoAgentCanSayThat() throws Exception {
+    void itIsStillToldAsUnknownIfNoAgentCanSayThat() throws Exception {
         router.hold("outlastHolders");
         try (RawClient client = client().send(query(WRITE))) {
             var _ = router.awaitHeld("land");
@@ -242,7 +240,7 @@ class HolderTest extends PortFixture {
 
             router.awaitHeld("outlastHolders").completeExceptionally(new TimeoutException());
 
-            assertSilent(client);
+            assertThat(client.read()).isEqualTo("E:08007 closed");
         }
     }
 

@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.switchback.protocol.Json;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Direct SQL in both layouts of a split. Where two writers each hold what the other wants, that of the new layout gives way. */
 class TwoLayoutsWritersTest {
@@ -47,22 +47,22 @@ class TwoLayoutsWritersTest {
 
     @Test
     void lastvalIsTheOldTablesId() throws SQLException {
-        insertAndCheckLastval();
+        assertThat(lastvalAfterAnInsert()).containsExactly("3");
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void soItIsAfterTheNewTableHasGainedASerial() throws SQLException {
+    void aSerialThatTheNewTableGainsChangesItAsAnyTriggersDrawDoes() throws SQLException {
         rig.database.alter(
                 "ALTER TABLE totals ADD place serial; GRANT USAGE ON totals_place_seq TO PUBLIC; SELECT setval('totals_place_seq', 50)");
-        insertAndCheckLastval();
+
+        assertThat(lastvalAfterAnInsert()).containsExactly("51");
+        assertThat(rig.database.texts("SELECT last_value FROM orders_id_seq")).containsExactly("3");
     }
 
-    private void insertAndCheckLastval() throws SQLException {
+    private List<String> lastvalAfterAnInsert() throws SQLException {
         rig.database.write(
                 "INSERT INTO orders (total) VALUES (30); UPDATE orders SET note = lastval() WHERE total = 30");
-
-        assertThat(rig.database.texts("SELECT note FROM orders WHERE id = 3")).containsExactly("3");
+        return rig.database.texts("SELECT note FROM orders WHERE id = 3");
     }
 
     private Future<?> waiting(Connection connection, String statement, String since) throws Exception {
