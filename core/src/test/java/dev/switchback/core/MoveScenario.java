@@ -30,6 +30,7 @@ import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.protocol.spec.WhenDown;
+import java.net.URI;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
@@ -41,6 +42,8 @@ import java.util.stream.IntStream;
 final class MoveScenario {
     static final String MOVE = "move";
     static final StoreSpec LEAVE = new StoreSpec("leave", List.of("postgresql://x/db", "postgresql://y/db"));
+    static final StoreSpec SAME_SIZE =
+            new StoreSpec("leave", List.of("postgresql://x/db", "postgresql://y/db", "postgresql://z/db"));
     static final Command START = start(MOVE, LEAVE, null);
     static final Command CUTOVER = new Command.Cutover(MOVE, 100);
     static final Command ROLLBACK = rollback(false, false, false);
@@ -52,7 +55,7 @@ final class MoveScenario {
 
     final Scenario rules = new Scenario();
     final List<ModelServer> main = List.of(new ModelServer("a"), new ModelServer("b"), new ModelServer("c"));
-    final List<ModelServer> leave = List.of(new ModelServer("x"), new ModelServer("y"));
+    List<ModelServer> leave = List.of(new ModelServer("x"), new ModelServer("y"));
 
     /** By the epoch that shaped them, so that an agent with old orders goes on describing what those name. */
     private final Map<Epoch, List<ModelLink>> links = new HashMap<>();
@@ -100,6 +103,14 @@ final class MoveScenario {
 
     static MoveScenario verified() {
         return adopted().run(START).settle();
+    }
+
+    static MoveScenario verified(StoreSpec store) {
+        MoveScenario move = adopted();
+        move.leave = store.shards().stream()
+                .map(url -> new ModelServer(URI.create(url).getHost()))
+                .toList();
+        return move.run(start(MOVE, store, null)).settle();
     }
 
     static MoveScenario cutOver() {

@@ -148,8 +148,9 @@ class MoveSuspensionsTest {
     void aLinkThatWasEverCutOverIsNotSuspendedThoughTheOthersAre() {
         MoveScenario move =
                 MoveScenario.verified().run(new Command.Cutover(MOVE, 1)).settle();
+        move.run(ROLLBACK).settle().kill(move.leave.getLast());
 
-        assertThat(suspended(outage(move.run(ROLLBACK).settle()))).containsExactly(2, 4);
+        assertThat(suspended(outage(move))).containsExactly(1, 3, 5);
     }
 
     @Test

@@ -86,14 +86,15 @@ class MovesTest {
     void cutoverHeedsWhatStandsAgainstItAloneAndApproveNamesTheKeysThatEnd() {
         MoveScenario move = MoveScenario.verified();
         ModelLink link = move.links().getFirst();
-        link.endingKeys = List.of("housed on public.staff");
+        link.endingKeys = List.of("housed on public.staff", "unique rule by_mail on public.staff");
         link.cutoverBlockers = List.of(Blocker.of("history_behind", "a script is missing", ""));
         assertThat(move.settle().rules.refusal(CUTOVER)).containsExactly("history_behind");
 
         link.cutoverBlockers = List.of();
         move.settle().run(CUTOVER).settle().run(new Command.Verify(MOVE)).settle();
         assertThat(move.rules.reply(new Command.Approve(MOVE)).message())
-                .endsWith("foreign keys: housed on public.staff");
+                .endsWith(
+                        "foreign keys: housed on public.staff. Contract will end these unique rules: by_mail on public.staff");
     }
 
     @Test
@@ -148,8 +149,9 @@ class MovesTest {
 
     @Test
     void aRollbackIsAHandoffWhereTheCutoverIsReportedAndAReadmitElsewhere() {
-        MoveScenario move =
-                MoveScenario.verified().run(new Command.Cutover(MOVE, 50)).stepAll();
+        MoveScenario move = MoveScenario.verified(MoveScenario.SAME_SIZE)
+                .run(new Command.Cutover(MOVE, 50))
+                .stepAll();
         move.step(move.rules.orders(), 0);
 
         Epoch epoch = move.report().rules.reply(ROLLBACK).epoch();
@@ -159,7 +161,7 @@ class MovesTest {
         assertThat(links.get(0).readmit()).isFalse();
         assertThat(links.get(0).routes()).filteredOn(back::equals).hasSize(8);
         assertThat(links.get(1).readmit()).isTrue();
-        assertThat(links.get(1).boot()).isEqualTo("a.0/y.0");
+        assertThat(links.get(1).boot()).isEqualTo("b.0/y.0");
         assertThat(links.get(1).routes()).containsOnly(back);
         assertThat(move.settle().status().phase()).isEqualTo(Phase.VERIFIED);
     }

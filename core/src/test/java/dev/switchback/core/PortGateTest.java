@@ -11,6 +11,7 @@ import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.CommandRequest;
 import dev.switchback.protocol.routing.PortSessions;
+import dev.switchback.protocol.spec.StoreSpec;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -19,34 +20,56 @@ import org.junit.jupiter.api.Test;
 class PortGateTest {
     private static final String ONE_LINK = Scenario.DATASET + ".1of6";
 
-    private final MoveScenario move = MoveScenario.verified();
+    private MoveScenario move = MoveScenario.verified();
 
     @Test
     void aCanaryIsRoundedUpToWholeLinksButNeverToAll() {
-        assertThat(cutOver(20, session(ONE_LINK))).isEmpty();
-        assertThat(slicesCutOver()).containsExactly(16, 16, 0, 0, 0, 0);
+        move = MoveScenario.verified(MoveScenario.SAME_SIZE);
+        assertThat(cutOver(20, session(Scenario.DATASET + ".1of3"))).isEmpty();
+        assertThat(slicesCutOver()).containsExactly(16, 0, 0);
 
         move.settle();
-        assertThat(cutOver(95, session(ONE_LINK))).isEmpty();
-        assertThat(slicesCutOver()).containsExactly(16, 16, 16, 16, 16, 0);
+        assertThat(cutOver(95, session(Scenario.DATASET + ".1of3"))).isEmpty();
+        assertThat(slicesCutOver()).containsExactly(16, 16, 0);
+    }
+
+    @Test
+    void aNewShardGetsAllOfItsLinksTogetherThoughThePortHasNoSession() {
+        assertThat(cutOver(1)).isEmpty();
+        assertThat(slicesCutOver()).containsExactly(16, 0, 16, 0, 16, 0);
+
+        move.settle();
+        assertThat(cutOver(95)).isEmpty();
+        assertThat(slicesCutOver()).containsExactly(16, 0, 16, 0, 16, 0);
+    }
+
+    @Test
+    void soAMergeIntoOneShardHasNoCanary() {
+        move = MoveScenario.verified(new StoreSpec("leave", List.of("postgresql://x/db")));
+
+        assertThat(cutOver(50)).extracting(Blocker::code).containsExactly("no_canary");
+        assertThat(cutOver(100)).isEmpty();
     }
 
     @Test
     void soItIsIfARouterHasNotSaidWhetherItHasSessions() {
+        move = MoveScenario.verified(MoveScenario.SAME_SIZE);
         CommandRequest request = new CommandRequest("canary", "ann", false, new Command.Cutover(MoveScenario.MOVE, 20));
         move.rules.input(new Input.Operate(request, null, new PortSessions(List.of(), true)));
 
-        assertThat(slicesCutOver()).containsExactly(16, 16, 0, 0, 0, 0);
+        assertThat(slicesCutOver()).containsExactly(16, 0, 0);
     }
 
     @Test
     void theLinkThatAnEarlierCanarySplitIsFinishedFirst() {
+        move = MoveScenario.verified(MoveScenario.SAME_SIZE);
         cutOver(1);
+        assertThat(slicesCutOver()).containsExactly(1, 0, 0);
         move.settle();
 
-        cutOver(10, session(ONE_LINK));
+        cutOver(10, session(Scenario.DATASET + ".1of3"));
 
-        assertThat(slicesCutOver()).containsExactly(16, 0, 0, 0, 0, 0);
+        assertThat(slicesCutOver()).containsExactly(16, 0, 0);
     }
 
     @Test

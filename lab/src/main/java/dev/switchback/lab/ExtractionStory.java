@@ -24,7 +24,6 @@ record ExtractionStory(Narrator narrator, int writesPerSecond) {
         try (Extraction job = Extraction.adopt(rig, EMPLOYEES, requests)) {
             narrator.warmUp(job, writesPerSecond, WARM_UP);
             narrator.copy(job);
-            narrator.handOver(job, "cutover", "--percent", "50");
             narrator.handOver(job, "cutover");
             job.checkpoint(Layouts.BOTH);
             narrator.handOver(job, "rollback");

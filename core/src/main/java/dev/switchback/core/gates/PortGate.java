@@ -2,7 +2,6 @@ package dev.switchback.core.gates;
 
 import dev.switchback.core.state.Dataset;
 import dev.switchback.protocol.Blocker;
-import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.routing.DatabaseName;
 import dev.switchback.protocol.routing.PortSessions;
@@ -19,29 +18,13 @@ import java.util.stream.Stream;
  * and go, and a router that does not answer is left out.
  */
 public record PortGate(Dataset dataset, PortSessions sessions) {
-    private static final String NOT_READY = "port_not_ready";
+    public static final String NOT_READY = "port_not_ready";
     private static final int MOST_NAMED = 10;
 
     /**
-     * How many slices a cutover gives the new store, if these are wanted. A session cannot say which slices it will use, so it needs all
-     * of a link's in one store. This rounds up, but a canary never becomes the whole cutover.
+     * A session cannot say which slices it will use, so it needs all of a link's in one store. That holds in doubt too, since a link that
+     * is split takes no SQL for as long as the canary lasts.
      */
-    public int inWholeLinks(int wanted) {
-        if (!keepsLinksWhole() || wanted == dataset.slices()) {
-            return wanted;
-        }
-        int perLink = dataset.slicing().bucketsPerShard();
-        int links = Math.min(Math.ceilDiv(wanted, perLink), dataset.shards().size() - 1);
-        if (links == 0) {
-            throw ProblemException.refused(
-                    NOT_READY,
-                    "the SQL port has sessions, which need all of a link's slices in one store, and this move has only one link",
-                    "cut over all at once, without --percent");
-        }
-        return links * perLink;
-    }
-
-    /** Also in doubt, since a link that is split takes no SQL for as long as the canary lasts. */
     public boolean keepsLinksWhole() {
         return dataset.moving()
                 && (!sessions.groups().isEmpty()

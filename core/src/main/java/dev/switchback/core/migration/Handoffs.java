@@ -18,18 +18,14 @@ import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.Route;
-import dev.switchback.protocol.SliceId;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.routing.PortSessions;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Cutover and rollback: moving the authority of slices between a migration's two layouts. */
@@ -45,7 +41,8 @@ public final class Handoffs {
             PortGate port = new PortGate(dataset, sessions);
             int asked = Math.max(1, (int) Math.ceil(dataset.slices() * command.percent() / 100));
             int done = dataset.slicesIntendedFor(migration.layoutId());
-            int wanted = done >= asked ? asked : port.inWholeLinks(asked);
+            Canary canary = new Canary(dataset, port.keepsLinksWhole());
+            int wanted = done >= asked ? asked : canary.rounded(asked);
             if (done >= wanted) {
                 return Outcome.alreadySo(
                         done + " of " + dataset.slices() + " slices are already cut over", dataset.epoch());
@@ -54,8 +51,7 @@ public final class Handoffs {
                 Gates.require(
                         Stream.ofNullable(migration.move().design().noCanary()).toList());
             }
-            Map<Integer, Set<Integer>> buckets =
-                    port.keepsLinksWhole() ? pickLinks(dataset, wanted) : pick(dataset, wanted - done);
+            Map<Integer, Set<Integer>> buckets = canary.pick(wanted);
             Predicate<ShardRecord> concerned = shard -> buckets.containsKey(shard.number());
             List<Blocker> blockers = Gates.cutover(draft.state(), dataset, concerned);
             blockers.addAll(port.againstCutover(wanted == dataset.slices()));
@@ -190,33 +186,5 @@ public final class Handoffs {
         return next.orders().cancelBlockers() == dataset.running().orders().cancelBlockers()
                 ? Outcome.alreadySo(message, dataset.epoch())
                 : Outcome.changed(message + CANCELLING, dataset.epoch());
-    }
-
-    /** What the old store still has of the links that are furthest along, so many of them that the new store gets these slices. */
-    private static Map<Integer, Set<Integer>> pickLinks(Dataset dataset, int slices) {
-        Map<Integer, Set<Integer>> left = pick(dataset, dataset.slices());
-        return dataset.shards().stream()
-                .map(ShardRecord::number)
-                .sorted(Comparator.comparingInt(
-                        link -> left.getOrDefault(link, Set.of()).size()))
-                .limit(slices / dataset.slicing().bucketsPerShard())
-                .filter(left::containsKey)
-                .collect(Collectors.toMap(link -> link, link -> left.getOrDefault(link, Set.of())));
-    }
-
-    /** The next slices by shard, taken bucket by bucket across the shards so that a canary is spread over them. */
-    private static Map<Integer, Set<Integer>> pick(Dataset dataset, int count) {
-        return IntStream.range(0, dataset.slicing().bucketsPerShard())
-                .boxed()
-                .flatMap(bucket -> dataset.shards().stream()
-                        .filter(shard -> shard.intent()
-                                .routes()
-                                .get(bucket)
-                                .authority()
-                                .equals(dataset.layout().id()))
-                        .map(shard -> new SliceId(shard.number(), bucket)))
-                .limit(count)
-                .collect(
-                        Collectors.groupingBy(SliceId::shard, Collectors.mapping(SliceId::bucket, Collectors.toSet())));
     }
 }

@@ -9,11 +9,13 @@ import dev.switchback.core.state.Migration;
 import dev.switchback.core.state.Reversible;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.protocol.orders.MirrorFacts;
 import dev.switchback.protocol.orders.Throttle;
 import dev.switchback.protocol.routing.PortSessions;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One handler for each verb that steers a migration of any kind. */
@@ -94,11 +96,21 @@ public final class Verbs {
 
     /** A key that is added later takes an amendment, and that voids the approval. */
     private static String endingKeys(Subject subject) {
-        String keys = subject.mirrors()
+        List<String> ending = subject.mirrors()
                 .flatMap(mirror -> mirror.endingKeys().stream())
                 .distinct()
                 .sorted()
-                .collect(Collectors.joining(", "));
-        return keys.isEmpty() ? "" : ". Contract will end these foreign keys: " + keys;
+                .toList();
+        return sentence("foreign keys", ending.stream().filter(each -> !each.startsWith(MirrorFacts.UNIQUE_RULE)))
+                + sentence(
+                        "unique rules",
+                        ending.stream()
+                                .filter(each -> each.startsWith(MirrorFacts.UNIQUE_RULE))
+                                .map(each -> each.substring(MirrorFacts.UNIQUE_RULE.length())));
+    }
+
+    private static String sentence(String kind, Stream<String> ending) {
+        String names = ending.collect(Collectors.joining(", "));
+        return names.isEmpty() ? "" : ". Contract will end these " + kind + ": " + names;
     }
 }

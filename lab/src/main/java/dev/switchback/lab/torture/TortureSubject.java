@@ -41,7 +41,7 @@ sealed interface TortureSubject permits TortureSubject.Split, TortureSubject.Reb
     }
 
     /** A percentage that it can be cut over to. */
-    default int canary(SplittableRandom random) {
+    default int canary(int round, SplittableRandom random) {
         return random.nextInt(5, 75);
     }
 
@@ -165,7 +165,7 @@ sealed interface TortureSubject permits TortureSubject.Split, TortureSubject.Reb
         }
 
         @Override
-        public int canary(SplittableRandom random) {
+        public int canary(int round, SplittableRandom random) {
             return 100;
         }
 
@@ -267,12 +267,14 @@ sealed interface TortureSubject permits TortureSubject.Split, TortureSubject.Reb
             }
         }
 
-        /** A session on the SQL port needs a whole link in one store. */
+        /** A session on the SQL port needs a whole link in one store, and a new shard gets all of its links together. */
         @Override
-        public int canary(SplittableRandom random) {
-            int links = DirectShards.of(fleet, first.oldStore()).count()
-                    * DirectShards.of(fleet, first.newStore()).count();
-            return load instanceof Load ? TortureSubject.super.canary(random) : 100 / links;
+        public int canary(int round, SplittableRandom random) {
+            int oldShards = DirectShards.of(fleet, oldStore(round)).count();
+            int newShards = DirectShards.of(fleet, oldStore(round + 1)).count();
+            return load instanceof Load && oldShards == 1
+                    ? TortureSubject.super.canary(round, random)
+                    : 100 / newShards;
         }
 
         /** It changes whenever a server of the old store restarts. */

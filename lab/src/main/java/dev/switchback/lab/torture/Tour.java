@@ -311,7 +311,7 @@ final class Tour {
     }
 
     private int percent() {
-        return random.nextBoolean() ? 100 : subject.canary(random);
+        return random.nextBoolean() ? 100 : subject.canary(round, random);
     }
 
     private static Predicate<MigrationStatus> in(Phase phase) {

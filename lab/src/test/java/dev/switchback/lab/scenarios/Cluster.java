@@ -37,6 +37,9 @@ final class Cluster implements AutoCloseable {
     /** Two routers, two agents, and a second store of one shard for a move to go to. */
     static final FleetSpec USUAL = new FleetSpec(SHARDS, 2, 2, Map.of("other", 1));
 
+    /** For a move's canary, which a merge into one shard cannot have. */
+    static final FleetSpec TWO_TO_TWO = new FleetSpec(SHARDS, 2, 2, Map.of("other", SHARDS));
+
     /** One server in each store, so that a whole dataset has one name on the port. */
     static final FleetSpec ONE_LINK = new FleetSpec(1, 2, 2, Map.of("other", 1));
 

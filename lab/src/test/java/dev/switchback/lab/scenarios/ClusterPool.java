@@ -13,7 +13,8 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 /** Lends each scenario an empty cluster of its own. One that a scenario failed on is stopped, and never lent again. */
 final class ClusterPool implements BeforeEachCallback, AfterEachCallback {
     /** Scenarios on other shapes change what {@link Cluster#empty} does not put back, such as a store's address. */
-    private static final Set<FleetSpec> POOLED = Set.of(Cluster.USUAL, Cluster.ONE_LINK, Cluster.WITH_SEARCH);
+    private static final Set<FleetSpec> POOLED =
+            Set.of(Cluster.USUAL, Cluster.TWO_TO_TWO, Cluster.ONE_LINK, Cluster.WITH_SEARCH);
 
     /** JUnit closes it when the run ends. */
     private static final class Idle implements AutoCloseable {

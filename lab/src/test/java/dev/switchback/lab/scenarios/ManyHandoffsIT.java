@@ -2,6 +2,7 @@ package dev.switchback.lab.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.fleet.FleetSpec;
 import dev.switchback.protocol.operator.MigrationStatus;
 import java.util.Arrays;
 import java.util.List;
@@ -18,6 +19,11 @@ class ManyHandoffsIT extends Scenario {
     /** With sessions on the port, each canary is one of the two links. */
     private static final List<String> ROUND = List.of(
             "cutover", "rollback", "cutover --percent 30", "rollback", "cutover --percent 60", "cutover", "rollback");
+
+    @Override
+    FleetSpec fleetSpec() {
+        return Cluster.TWO_TO_TWO;
+    }
 
     @Test
     @Timeout(value = 20, unit = TimeUnit.MINUTES)

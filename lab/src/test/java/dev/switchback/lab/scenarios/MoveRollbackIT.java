@@ -2,6 +2,7 @@ package dev.switchback.lab.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.fleet.FleetSpec;
 import dev.switchback.lab.history.Snapshot.Layouts;
 import dev.switchback.protocol.operator.MigrationStatus.Phase;
 import java.util.Optional;
@@ -10,6 +11,11 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** The way back from every rung of a move, under load. */
 class MoveRollbackIT extends MoveScenario {
+    @Override
+    FleetSpec fleetSpec() {
+        return Cluster.TWO_TO_TWO;
+    }
+
     @ParameterizedTest
     @EnumSource
     void rollbackAllAndReleaseLeaveBothStoresAsTheyWereFound(Rung rung) {

@@ -34,7 +34,7 @@ class MoveStaleRouterIT extends MoveScenario {
 
         cluster.freeze(SLEEPER);
         // This answers its last watch, so that no answer can bring it news of the cutover.
-        run("cutover", "--percent", "1");
+        run("cutover");
         run("rollback");
         CompletableFuture<Records.Reply> call = pay(sleeper, 2);
         CompletableFuture<Records.Reply> write = sleeper.begin("PUT", "/records/" + ANN, employee(history(2)));

@@ -12,6 +12,7 @@ import dev.switchback.lab.job.Operator;
 import dev.switchback.lab.job.Rig;
 import dev.switchback.lab.load.FleetToken;
 import dev.switchback.protocol.Json;
+import dev.switchback.protocol.operator.MigrationStatus;
 import dev.switchback.protocol.operator.MigrationStatus.Phase;
 import java.io.IOException;
 import java.net.BindException;
@@ -54,6 +55,9 @@ class ReleasedFleetIT {
     /** The stored log names the ports after this one. No other fleet takes any so low. */
     private static final int GUARD_PORT = 9300;
 
+    /** The format of 0.6's functions. The moves of earlier releases go back to their old stores. */
+    private static final int FIRST_TO_GO_ON = 6;
+
     @ParameterizedTest
     @CsvSource({"bf7bdb2, 2", "06b7e546, 3", "5869502b, 4", "6dc507c2, 5", "b1912c30, 6"})
     void aSplitAMoveAndARebuildGoOnFromTheirWindows(String release, int functions) throws Exception {
@@ -65,6 +69,12 @@ class ReleasedFleetIT {
             Records employees = records(rig, "employees");
             Records leave = records(rig, "leave_requests");
 
+            if (functions < FIRST_TO_GO_ON) {
+                expectGivenBack(operator, "extract-leave");
+                assertThat(leave.list()).containsExactlyInAnyOrderElementsOf(listed(stored, "leave_requests"));
+                start(rig, "extract-leave", "leave_requests", "to: {store: leave}\ndirect_sql: allow");
+                operator.run("cutover", "extract-leave");
+            }
             Scenario.await(
                     "the functions of three datasets on two shards, and of one in the new store, are upgraded",
                     () -> upgraded(rig, functions) == 7);
@@ -119,6 +129,11 @@ class ReleasedFleetIT {
                 Rig rig = Rig.withoutFleet(new Employees(1, 0), false)) {
             open(stored, rig, new FleetSpec(1, 1, 2, Map.of("other", 1)));
             Operator operator = new Operator(rig.fleetFolder());
+            if (functions < FIRST_TO_GO_ON) {
+                expectGivenBack(operator, "move-shop");
+                start(rig, "move-shop", "shop", "to: {store: other}");
+                operator.run("cutover", "move-shop");
+            }
             Scenario.await(
                     "the group's and the swapped table's functions are upgraded", () -> upgraded(rig, functions) >= 3);
             List<String> migrations = List.of("move-shop", "widen-events", "move-notes");
@@ -130,9 +145,7 @@ class ReleasedFleetIT {
             DirectShards shop = DirectShards.onPort(rig.fleet(), "shop", 1);
             DirectShards notes = DirectShards.onPort(rig.fleet(), "notes", 1);
             notes.execute("INSERT INTO notes VALUES (100, 'while it is detached')");
-            Path plan = rig.fleetFolder().resolve("move-notes.yaml");
-            Files.writeString(plan, MoveScenario.byDefaults("move-notes", "notes"));
-            operator.run("start", plan.toString(), "--wait");
+            start(rig, "move-notes", "notes", "to: {store: other}");
 
             int round = 0;
             for (List<String> step : List.of(
@@ -182,6 +195,20 @@ class ReleasedFleetIT {
             assertThat(DirectShards.of(rig.fleet(), "other").sum("SELECT count(DISTINCT id) FROM replies"))
                     .isEqualTo(30 + 9);
         }
+    }
+
+    private static void expectGivenBack(Operator operator, String move) {
+        Scenario.await(move + " is detached", () -> {
+            MigrationStatus status = operator.status(move);
+            return status.phase() == Phase.DETACHED && !status.busy();
+        });
+        assertThat(operator.status(move).notes()).anyMatch(note -> note.contains("0.5 or an earlier one began it"));
+    }
+
+    private static void start(Rig rig, String move, String dataset, String rest) throws IOException {
+        Path plan = rig.fleetFolder().resolve(move + ".yaml");
+        Files.writeString(plan, "migration: %s\ndataset: %s\nreversible_for: 1s\n%s\n".formatted(move, dataset, rest));
+        new Operator(rig.fleetFolder()).run("start", plan.toString(), "--wait");
     }
 
     /** Changes a field of the first design and an amended one, deletes, and draws on the further table's sequence. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.fleet.Fleet;
 import dev.switchback.fleet.FleetProcess;
+import dev.switchback.fleet.FleetSpec;
 import dev.switchback.lab.history.Snapshot.Layouts;
 import dev.switchback.protocol.operator.MigrationStatus.Phase;
 import java.util.List;
@@ -33,6 +34,11 @@ class RollingRestartIT {
 
     @Nested
     class OfAMove extends MoveScenario {
+        @Override
+        FleetSpec fleetSpec() {
+            return Cluster.TWO_TO_TWO;
+        }
+
         @Test
         void duringACanary() {
             startLoad();

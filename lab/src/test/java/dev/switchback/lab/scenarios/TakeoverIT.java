@@ -1,10 +1,11 @@
 package dev.switchback.lab.scenarios;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.fleet.FleetProcess;
 import dev.switchback.fleet.FleetSpec;
 import dev.switchback.lab.job.Operator;
+import dev.switchback.protocol.operator.MigrationStatus.Phase;
 import java.io.IOException;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -14,6 +15,8 @@ import org.junit.jupiter.api.Test;
 /** Release 0.4 is stopped in a move's window, while the new store has committed writes that the old one has yet to judge. */
 class TakeoverIT extends MoveScenario {
     private static final Release UNDOING = new Release("5869502b");
+
+    private static final String KEPT = "SELECT reason FROM switchbackkept_%s.rows".formatted(DATASET);
 
     @BeforeAll
     static void buildThatRelease() throws IOException, InterruptedException {
@@ -41,7 +44,7 @@ class TakeoverIT extends MoveScenario {
     }
 
     @Test
-    void eachIsSettledAsThatReleaseWouldHave() {
+    void theMoveGoesBackWithoutThemAndBeginsAfresh() {
         LongStream.range(ANN, ANN + 4)
                 .forEach(id -> records.put(id, employee(history(1))).expect(201));
         startWithAuthority(Side.NEW);
@@ -63,12 +66,13 @@ class TakeoverIT extends MoveScenario {
         cluster.restartWhatIsDown();
         operator.use(Operator.Program.THIS_BUILD);
 
+        awaitRestAt(Phase.DETACHED);
         putUntilAcknowledged(ANN + 3, 3);
+        start("--wait");
         expectPayInBothStores(ANN, "1");
-        expectPayInBothStores(ANN + 1, "2");
-        expectPayInBothStores(ANN + 2, "2");
+        expectPayInBothStores(ANN + 1, "1");
         expectPayInBothStores(ANN + 3, "3");
-        assertThatThrownBy(() -> earlierWrapper.run(wrappedWrite(ANN, 4))).hasMessageContaining("0A000");
+        assertThat(session(Side.NEW).texts(KEPT)).hasSize(3);
     }
 
     private static String wrappedWrite(long id, int gross) {

@@ -16,7 +16,7 @@ import java.util.Objects;
  *     {@code verdict_void}, {@code schema_changed} and {@code hidden_dependency}. Any of them blocks cutover and contract.
  * @param contractBlockers {@code dependents} and {@code old_layout_written}
  * @param cutoverBlockers what stands against a cutover, and nothing else
- * @param endingKeys once it is cut over, the foreign keys that contract will end
+ * @param endingKeys once it is cut over, the foreign keys and unique rules that contract will end
  */
 public record MirrorFacts(
         LayoutId layout,
@@ -28,6 +28,9 @@ public record MirrorFacts(
         List<Blocker> contractBlockers,
         List<Blocker> cutoverBlockers,
         List<String> endingKeys) {
+    /** Begins those of the {@link #endingKeys} that are no foreign keys. */
+    public static final String UNIQUE_RULE = "unique rule ";
+
     /** Earlier releases stored neither of the last two. */
     public MirrorFacts {
         cutoverBlockers = Objects.requireNonNullElse(cutoverBlockers, List.of());

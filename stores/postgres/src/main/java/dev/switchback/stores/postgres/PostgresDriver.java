@@ -180,7 +180,7 @@ public final class PostgresDriver implements StoreDriver {
                         outline.steps(),
                         rehearsals.stream()
                                 .flatMap(each ->
-                                        Stream.concat(each.dependents().stream(), each.tableSwap().warnings().stream()))
+                                        Stream.concat(each.dependents().stream(), each.remarks().warnings().stream()))
                                 .distinct()
                                 .toList(),
                         outline.notes(),

@@ -132,25 +132,6 @@ class AsWithNoMigrationTest {
         }
     }
 
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void aTriggerOfTheNewStoreAloneSeesEachTransactionApart() throws SQLException {
-        try (MoveRig rig = new MoveRig(SCHEMA, TABLES)) {
-            rig.start(Json.MAPPER.createObjectNode().put("create", """
-                    CREATE TABLE seen (transaction xid8);
-                    CREATE FUNCTION see() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO public.seen VALUES (pg_current_xact_id()); RETURN NULL; END';
-                    CREATE TRIGGER see AFTER INSERT ON items FOR EACH ROW WHEN (NEW.id > 1) EXECUTE FUNCTION see()"""), 1, null)
-                    .fill()
-                    .stopAgent();
-            rig.old.write("INSERT INTO items (code) VALUES ('b')");
-            rig.old.write("INSERT INTO items (code) VALUES ('c')");
-            rig.startAgent().awaitEntries(0);
-
-            assertThat(rig.next.getFirst().texts("SELECT count(DISTINCT transaction) FROM seen"))
-                    .containsExactly("2");
-        }
-    }
-
     private static Rig split() throws SQLException {
         Plan plan = Fixtures.plan(Json.MAPPER.readTree("""
                 {"create": "CREATE TABLE goods (id int PRIMARY KEY, code varchar(10), size size, price numeric(6, 2))",

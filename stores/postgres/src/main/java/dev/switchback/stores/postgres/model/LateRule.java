@@ -29,7 +29,7 @@ public record LateRule(String table, String name, String definition, String stat
         return in(transplant.atContract());
     }
 
-    static List<LateRule> in(String statements) {
+    public static List<LateRule> in(String statements) {
         return STATEMENT.matcher(statements).results().map(LateRule::of).toList();
     }
 

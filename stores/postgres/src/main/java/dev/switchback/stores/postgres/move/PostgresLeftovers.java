@@ -11,13 +11,13 @@ import dev.switchback.stores.postgres.catalog.InUse;
 import dev.switchback.stores.postgres.codegen.blueprint.CommitCode;
 import dev.switchback.stores.postgres.codegen.capture.Partitions;
 import dev.switchback.stores.postgres.jdbc.Session;
-import dev.switchback.stores.postgres.model.CodeVersion;
 import dev.switchback.stores.postgres.model.Expansion;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.model.MoveSchema;
 import dev.switchback.stores.postgres.model.Moving;
 import dev.switchback.stores.postgres.model.SequenceBlock;
 import dev.switchback.stores.postgres.model.Skips;
+import dev.switchback.stores.postgres.model.TriggerGuard;
 import dev.switchback.stores.postgres.shard.DatasetShard;
 import dev.switchback.stores.postgres.shard.DatasetShard.LockMode;
 import dev.switchback.stores.postgres.shard.KeptRows;
@@ -129,9 +129,7 @@ public record PostgresLeftovers(DatasetShard datasetShard, Predicate<Moving> isM
         InUse inUse = new InUse(session, datasetShard.names());
         List<CatalogChange.Added> made = startsAgain ? moving.objects() : inUse.withInherited(moving.objects());
         List<CatalogChange.Added> unused = inUse.unused(made);
-        return (CodeVersion.read(session, datasetShard.names()).amendment() > 0
-                        ? salvage.ofTablesAndOutbox(installed.tables())
-                        : salvage.ofTables(installed.tables()))
+        return salvage.ofTablesAndOutbox(installed.tables())
                 + salvage.ofLoaded(PostgresLoads.onlyHere(session, datasetShard.names()))
                 + salvage.ofOtherTables(made)
                 + inUse.bequeath(
@@ -160,7 +158,7 @@ public record PostgresLeftovers(DatasetShard datasetShard, Predicate<Moving> isM
                     "an old table has rows with a null record key, so nothing was dropped",
                     "move or delete them");
         }
-        return MoveEnding.withoutTriggers(transplant.unguardOld()) + "\n"
+        return TriggerGuard.withoutRestoring(transplant.unguardOld()) + "\n"
                 + (transplant.takesWholeDatabase()
                         ? DropTarget.dropWithDependents(installed.tables())
                         : DropTarget.drop(session, datasetShard.names(), doomed));

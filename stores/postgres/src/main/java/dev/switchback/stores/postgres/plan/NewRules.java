@@ -88,6 +88,9 @@ record NewRules(
                             + " leaves out the placement column, and an old shard's records go to several new ones."
                             + " After contract it holds only within each new shard",
                     "have the application keep the values unique");
+        } else if (slicing.linksPerShard() > 1) {
+            remarks.note("After contract the " + rule.label()
+                    + " holds only within each new shard. The values that its sequence gives stay unique across them.");
         }
     }
 

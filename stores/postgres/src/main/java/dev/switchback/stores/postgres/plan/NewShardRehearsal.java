@@ -32,6 +32,7 @@ import dev.switchback.stores.postgres.model.SequenceState;
 import dev.switchback.stores.postgres.model.SequenceState.Holder;
 import dev.switchback.stores.postgres.model.TriggerGuard;
 import dev.switchback.stores.postgres.shard.Installer;
+import dev.switchback.stores.postgres.shard.UniqueRule;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Refusals;
 import dev.switchback.stores.postgres.sql.Remarks;
@@ -128,7 +129,7 @@ record NewShardRehearsal(
                 .flatMap(table -> definitions.attachments(table).stream())
                 .filter(each -> each.partOf() == null)
                 .toList();
-        TriggerGuard triggers = TriggerGuard.of(definitions, tables, attachments);
+        TriggerGuard triggers = TriggerGuard.ofNewStore(definitions, tables, attachments, refusals);
         List<SequenceState.Draw> draws = SequenceState.Draw.all(session);
         NewRules rules = new NewRules(slicing, recordKeys, planned.keySet(), blocks, draws);
         if (!planned.isEmpty()) {
@@ -137,6 +138,10 @@ record NewShardRehearsal(
         }
         definitions.restoreSearchPath();
         rules.check(attachments, refusals, remarks);
+        List<UniqueRule> uniqueRules = UniqueRule.of(session, next);
+        origin.uniqueRules().stream()
+                .filter(rule -> rule.isLackedBy(uniqueRules))
+                .forEach(rule -> remarks.note(rule.noteOfItsEnd()));
         Safeguards.of(session, origin.mapping(), origin.doomed(), planned.keySet())
                 .rowsStayHidden(refusals);
         refusals.throwIfAny();

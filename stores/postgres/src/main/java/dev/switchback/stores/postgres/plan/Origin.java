@@ -26,6 +26,7 @@ import dev.switchback.stores.postgres.model.SequenceState;
 import dev.switchback.stores.postgres.model.TriggerGuard;
 import dev.switchback.stores.postgres.move.BoundValues;
 import dev.switchback.stores.postgres.shard.PlanCheck;
+import dev.switchback.stores.postgres.shard.UniqueRule;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Refusals;
 import dev.switchback.stores.postgres.sql.Remarks;
@@ -60,6 +61,7 @@ record Origin(
         TriggerGuard triggers,
         List<SequenceState> sequences,
         List<String> sortedKeys,
+        List<UniqueRule> uniqueRules,
         Remarks remarks) {
 
     /** Some of a shard's records, as the text of an array. */
@@ -105,6 +107,7 @@ record Origin(
                 .flatMap(field -> Definitions.usedBy(session, field).stream())
                 .toList();
 
+        List<UniqueRule> uniqueRules = UniqueRule.of(session, request.layout());
         List<String> moved = old.tableNames();
         List<String> kept = moved.stream()
                 .filter(table -> !doomed.contains(new DropTarget(table, null)))
@@ -171,6 +174,7 @@ record Origin(
                 old.tables().stream()
                         .flatMap(table -> sortedKeys(session, table))
                         .toList(),
+                uniqueRules,
                 remarks);
     }
 

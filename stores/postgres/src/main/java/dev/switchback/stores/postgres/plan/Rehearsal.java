@@ -29,11 +29,13 @@ import dev.switchback.stores.postgres.model.Expansion;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.model.Replacement;
 import dev.switchback.stores.postgres.model.Staging;
+import dev.switchback.stores.postgres.shard.EndingKeys;
 import dev.switchback.stores.postgres.shard.ForeignKeyStubs;
 import dev.switchback.stores.postgres.shard.Installer;
 import dev.switchback.stores.postgres.shard.PlanCheck;
 import dev.switchback.stores.postgres.shard.StaleReads;
 import dev.switchback.stores.postgres.shard.TableSwapCheck;
+import dev.switchback.stores.postgres.shard.UniqueRule;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Refusals;
 import dev.switchback.stores.postgres.sql.Remarks;
@@ -65,7 +67,7 @@ public record Rehearsal(
             Optional<Blocker> dependents,
             String scratchSchema,
             boolean lockedRealTables,
-            Remarks tableSwap) {}
+            Remarks remarks) {}
 
     public static Outcome run(Session session, Inspection.OfPlan request) {
         String id = ScratchTables.freshSchema();
@@ -91,13 +93,12 @@ public record Rehearsal(
         List<Replacement> replacements =
                 Staging.of(session, request.layout(), plan).replacements();
         List<DropTarget> doomed = DropTarget.of(session, request.layout(), plan);
-        Optional<Blocker> dependents = DropTarget.dependents(
-                session,
-                real,
-                doomed.stream()
-                        .filter(each -> !Staging.stagedNames(replacements).containsKey(each.table()))
-                        .toList());
+        List<DropTarget> dropped = doomed.stream()
+                .filter(each -> !Staging.stagedNames(replacements).containsKey(each.table()))
+                .toList();
+        Optional<Blocker> dependents = DropTarget.dependents(session, real, dropped);
 
+        List<UniqueRule> rules = UniqueRule.of(session, request.layout());
         boolean shadowed = ScratchTables.create(session, request.layout(), plan, id);
         if (shadowed) {
             OwnZone.execute(session, real, Sql.lines(old.tables(), table -> fill(session, old, table, id)));
@@ -118,20 +119,23 @@ public record Rehearsal(
         Conversions.requireSettings(session, expansion.replacements(), plan.create());
         Layout next = request.layout().successor(nextId, plan);
         Blueprint alone = Blueprint.single(session, keys, 1, request.layout(), List.of(), List.of());
-        Remarks tableSwap = new Remarks();
+        Remarks remarks = new Remarks();
         if (!replacements.isEmpty()) {
             // Of the real tables, because their copies have no views, triggers or keys that point at them.
             TableSwapCheck check = TableSwapCheck.of(session, real, replacements, expansion);
             check.require();
             check.tryOut(id);
-            tableSwap = check.remarks();
+            remarks = check.remarks();
             new LayoutResolver(session, names, request.slicing().keyColumns(), expansion.doomed(), expansion.heldBack())
                     .resolve(Staging.asAfterContract(session, expansion.replacements(), next, alone.old()), null);
+        }
+        for (UniqueRule rule : EndingKeys.rulesOfSplit(session, rules, dropped, expansion)) {
+            remarks.note(rule.noteOfItsEnd());
         }
         Blueprint blueprint = alone.beside(session, next, expansion, false);
         Rehearsal sample = of(session, blueprint, shadowed ? SAMPLE : SAMPLE_UNDER_LOCK);
         new StaleReads(session, new Lags(session, old, blueprint).all()).requireNone();
-        return new Outcome(sample, old, blueprint, dependents, id, !shadowed, tableSwap);
+        return new Outcome(sample, old, blueprint, dependents, id, !shadowed, remarks);
     }
 
     private static void requireSafeguards(Session session, Mapping old, List<DropTarget> doomed, Expansion expansion) {

@@ -109,7 +109,7 @@ public record ReshapeOutline(Plan plan, Rehearsal.Outcome rehearsal) {
                         + " has no index on its record_key, so each read and write scans it."));
         Blueprint.Migration migration = Objects.requireNonNull(blueprint.migration());
         blueprint.droppedTables().forEach(table -> noteWhatGoesWith(blueprint, table, migration.expansion(), notes));
-        notes.addAll(rehearsal.tableSwap().notes());
+        notes.addAll(rehearsal.remarks().notes());
         migration.expansion().heldBack().stream()
                 .filter(key -> !migration.next().has(key.parent()))
                 .forEach(key ->

@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres.shard;
 
 import dev.switchback.protocol.spec.Layout;
+import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.protocol.spec.TableSpec;
 import dev.switchback.stores.postgres.catalog.DropTarget;
 import dev.switchback.stores.postgres.catalog.Group;
@@ -17,13 +18,42 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
-/** The old tables' foreign keys that the new layout lacks. One that only ties a record's rows to each other is left out. */
+/** The old tables' foreign keys and unique rules that contract ends. One that concerns only the rows of one record is left out. */
 public final class EndingKeys {
     private EndingKeys() {}
 
     /** A table that keeps its name keeps its keys too. */
     static List<String> ofSplit(Session session, Layout old, Expansion expansion) {
+        Stream<String> rules =
+                rulesOfSplit(session, UniqueRule.of(session, old), expansion.dropped(), expansion).stream()
+                        .map(UniqueRule::label);
+        return Stream.concat(keysOfSplit(session, old, expansion).stream(), rules)
+                .toList();
+    }
+
+    /** Those of the old rules that go with what is dropped, and that no new table has an equal of. */
+    public static List<UniqueRule> rulesOfSplit(
+            Session session, List<UniqueRule> old, List<DropTarget> dropped, Expansion expansion) {
+        List<UniqueRule> ofNew = expansion.recordKeys().entrySet().stream()
+                .flatMap(table -> UniqueRule.of(session, table.getKey(), table.getValue()).stream())
+                .toList();
+        return old.stream()
+                .filter(rule -> rule.goesWith(dropped) && rule.isLackedBy(ofNew))
+                .toList();
+    }
+
+    /** No rule spans two databases, so one without the placement column ends where an old shard is split. */
+    public static List<String> rulesOfMove(List<UniqueRule> old, List<UniqueRule> ofNew, Slicing links) {
+        return old.stream()
+                .filter(rule -> rule.isLackedBy(ofNew)
+                        || (links.linksPerShard() > 1 && !rule.holdsWithinAShard(links.column())))
+                .map(UniqueRule::label)
+                .toList();
+    }
+
+    private static List<String> keysOfSplit(Session session, Layout old, Expansion expansion) {
         return of(
                 session,
                 old,

@@ -17,6 +17,7 @@ import dev.switchback.stores.postgres.model.LateRule;
 import dev.switchback.stores.postgres.model.MoveSchema;
 import dev.switchback.stores.postgres.model.Moving;
 import dev.switchback.stores.postgres.model.Skips;
+import dev.switchback.stores.postgres.model.TriggerGuard;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Sql;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
@@ -26,10 +27,6 @@ import java.util.regex.Pattern;
 
 /** Ends a move on one server. It brings the statements that the move's design holds for its end up to date, so that they undo nothing that came since. */
 public final class MoveEnding {
-    private static final Pattern TRIGGER_AS_PLANNED = Pattern.compile(
-            "DO \\$switchback\\$ BEGIN\\s+IF EXISTS \\(SELECT FROM pg_trigger .*?END \\$switchback\\$;",
-            Pattern.DOTALL);
-
     private static final Pattern ADDS_RULE = Pattern.compile("ALTER TABLE (?:\"[^\"]*+\"|[^\\s\"])++ ADD CONSTRAINT ");
     private static final Pattern GIVES_SETTING = Pattern.compile("ALTER (?:TABLE|INDEX) |COMMENT ON ");
 
@@ -88,7 +85,7 @@ public final class MoveEnding {
         tables.stream()
                 .filter(session::hasRelation)
                 .forEach(table -> session.execute("LOCK TABLE " + table + " IN SHARE UPDATE EXCLUSIVE MODE"));
-        String statements = withoutTriggers(planned);
+        String statements = TriggerGuard.withoutRestoring(planned);
         for (FactKey dropped : session.records(names.template().render("shard/changes#dropped_rules"), FactKey.class)) {
             statements = statementsAbout(dropped)
                     .matcher(statements)
@@ -128,10 +125,6 @@ public final class MoveEnding {
     /** A constraint trigger is replaced by dropping it. One that keeps its guard fires as it always did. */
     private static String unlessItMustDrop(String statements) {
         return statements.startsWith("DROP") ? DeferredDrops.ifAllowed(statements) : statements;
-    }
-
-    public static String withoutTriggers(String planned) {
-        return TRIGGER_AS_PLANNED.matcher(planned).replaceAll("");
     }
 
     private static Pattern statementsAbout(FactKey rule) {

@@ -9,8 +9,13 @@ SELECT layout FROM ${move}.move WHERE layout = ? AND NOT is_old FOR UPDATE
 
 -- name: claim
 -- It gives no row for one that another link has added, or that an amendment has dropped or made.
-INSERT INTO ${code}.carried (holder, kind, name, amendment) VALUES (?, 'constraint', (parse_ident(?))[1], ${code}.amendment())
-ON CONFLICT DO NOTHING RETURNING name
+-- A partition is not given a key that an amendment has dropped from its table.
+WITH claimed AS (
+  INSERT INTO ${code}.carried (holder, kind, name, amendment) VALUES (?, 'constraint', (parse_ident(?))[1], ${code}.amendment())
+  ON CONFLICT DO NOTHING RETURNING holder, kind, name)
+SELECT name FROM claimed own WHERE NOT EXISTS (
+  SELECT FROM ${code}.carried whole WHERE (whole.kind, whole.name) = (own.kind, own.name)
+    AND to_regclass(whole.holder) IN (SELECT pg_partition_ancestors(to_regclass(own.holder))))
 
 -- name: check
 -- Adding the constraint itself waits for every reader, and a readmit during contract must not.

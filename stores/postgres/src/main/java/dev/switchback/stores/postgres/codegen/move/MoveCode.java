@@ -4,7 +4,6 @@ import dev.switchback.stores.postgres.catalog.DeferredDrops;
 import dev.switchback.stores.postgres.catalog.ExtensionRows;
 import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.catalog.MappedTable;
-import dev.switchback.stores.postgres.catalog.RowKey;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.catalog.WholeDatabase;
 import dev.switchback.stores.postgres.codegen.blueprint.Blueprint;
@@ -123,14 +122,7 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
                         .with("openLoads", template().render("shard/way_back#open_loads"))
                         .with("wasUnwatched", template().render("move/move_loads#was_unwatched"))
                         .render("move/move_loads#functions"),
-                template()
-                        .with("triggersAtTheEnd", template().render("shard/changes#at_the_end"))
-                        .with("dataset", Sql.literal(blueprint.keys().names().dataset()))
-                        .with(
-                                "dropIndexes",
-                                Sql.literal(RowKey.dropIndexes(blueprint.keys().names())))
-                        .with("liftCaps", Sql.literal(new Skips(blueprint.keys().names()).atContract()))
-                        .render("move/move_copies#functions"),
+                StagingCopyCode.functions(template(), blueprint.keys().names(), move),
                 template().with("hasRecordApi", !blueprint.isOfAGroup()).render("move/move_warming#functions"));
     }
 
