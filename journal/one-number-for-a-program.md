@@ -1,5 +1,7 @@
 # One number for a type, for each program
 
+0.7 replaced this by [one number for a type](one-number-for-a-type.md).
+
 ## The problem
 A type has another number in a move's new store. Django asks for `hstore`'s once in a process, so after cutover it read strings in place of dicts, on every new connection.
 A connection from a process that began before cutover sends the same bytes as one from a later process. So both must be told one number, in descriptions and in the answer to that question.

@@ -4,13 +4,14 @@ import dev.switchback.protocol.Json;
 import dev.switchback.protocol.spec.ShardUrl;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.router.sql.Destination;
-import dev.switchback.router.sql.Entry;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -25,7 +26,10 @@ final class Destinations {
     private final Map<String, Destination.Server> servers = new ConcurrentHashMap<>();
     private final Map<Destination.Server, Map<Integer, String>> typeNames = new ConcurrentHashMap<>();
 
-    private final Map<Destination.Server, Map<Integer, Entry.Container>> containers = new ConcurrentHashMap<>();
+    private final Map<Destination.Server, Set<Integer>> containers = new ConcurrentHashMap<>();
+    private final Map<Place, StoredNumberings> numberings = new ConcurrentHashMap<>();
+
+    private record Place(Destination.Server server, String dataset) {}
 
     Destinations(Map<String, String> environment) {
         this.environment = environment;
@@ -57,12 +61,22 @@ final class Destinations {
                         new String(HexFormat.of().parseHex(type.getValue().asString()), StandardCharsets.UTF_8)));
     }
 
-    Map<Integer, Entry.Container> learnContainers(Destination.Server server, Map<Long, String> forms) {
-        Map<Integer, Entry.Container> known = containers.computeIfAbsent(server, _ -> new ConcurrentHashMap<>());
-        forms.forEach((type, form) -> known.put(type.intValue(), Entry.Container.valueOf(form)));
+    Set<Integer> learnContainers(Destination.Server server, Set<Long> types) {
+        Set<Integer> known = containers.computeIfAbsent(server, _ -> ConcurrentHashMap.newKeySet());
+        types.forEach(type -> known.add(type.intValue()));
         // A database that is restored at the same address gives the numbers out anew.
-        known.keySet().removeIf(type -> !forms.containsKey(Integer.toUnsignedLong(type)));
+        known.removeIf(type -> !types.contains(Integer.toUnsignedLong(type)));
         return known;
+    }
+
+    /** Unless the store has been given others since they were read. */
+    Optional<StoredNumberings> numberingsAt(Destination.Server server, String dataset, String digest) {
+        return Optional.ofNullable(numberings.get(new Place(server, dataset)))
+                .filter(read -> read.digest().equals(digest));
+    }
+
+    void learnNumberings(Destination.Server server, String dataset, StoredNumberings read) {
+        numberings.put(new Place(server, dataset), read);
     }
 
     private Map<Integer, String> typesAt(Destination.Server server) {

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param hasNeighbours another dataset has been in a move there.
  * @param notesNotifying it has the function for {@link StoreCalls#sealNotifying}
  * @param keepsNewTables it is a moving group's old store, and has the functions for {@link StoreCalls#aroundProcedure}
- * @param containers the form of each array or composite among the user's types. Null if it has no {@link StoreCalls#toldTypes} either.
+ * @param containers the form of each array or composite among the user's types.
+ * @param typeNumbers a digest of what {@link StoreCalls#typeNumbers} gives. Null if its types are shown by their own numbers.
  * @param gaps counts the lost commits that a new store has rolled forward
  * @param passDigest the SHA-256 of a new store's pass, in hex
  * @param links the server's links that have a valid fence, and none outside a move
@@ -33,6 +34,7 @@ record GateEntry(
         boolean keepsNewTables,
         boolean firesInTurns,
         @Nullable Map<Long, String> containers,
+        @Nullable String typeNumbers,
         long gaps,
         @Nullable String passDigest,
         List<LinkState> links) {
@@ -58,6 +60,7 @@ record GateEntry(
                 keepsNewTables,
                 firesInTurns,
                 null,
+                typeNumbers,
                 gaps,
                 passDigest,
                 links);

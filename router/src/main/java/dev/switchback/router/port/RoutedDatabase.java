@@ -93,7 +93,7 @@ record RoutedDatabase(DatabaseName name, RoutedDatabases.Shared shared) implemen
         GateEntry admission = Json.read(Objects.requireNonNull(row.get(0)), GateEntry.class);
         shared.destinations().learnTypes(store.server(), Objects.requireNonNull(row.get(1)));
         if (!admission.moving()) {
-            return new RoutedEntry(dataset(), store.server(), admission, List.of(), "", shared);
+            return new RoutedEntry(name, store.server(), admission, List.of(), "", shared);
         }
         DatasetRoutes routes = routesIn(shared.cluster().routes());
         List<GateEntry.LinkState> links = ownLinks(routes, admission);
@@ -113,7 +113,7 @@ record RoutedDatabase(DatabaseName name, RoutedDatabases.Shared shared) implemen
         String pass = admission.old() || mirrored.isEmpty()
                 ? ""
                 : shared.questions().pass(dataset(), mirrored.getFirst(), admission.passDigest());
-        return pass == null ? null : new RoutedEntry(dataset(), store.server(), admission, mirrored, pass, shared);
+        return pass == null ? null : new RoutedEntry(name, store.server(), admission, mirrored, pass, shared);
     }
 
     /** None if one is not valid. Routes that know of no move, as just before and after one, can only mean all of the server's. */

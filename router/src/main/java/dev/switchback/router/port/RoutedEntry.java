@@ -2,12 +2,15 @@ package dev.switchback.router.port;
 
 import dev.switchback.protocol.data.PortRequest;
 import dev.switchback.protocol.data.SettleRequest;
+import dev.switchback.protocol.routing.DatabaseName;
+import dev.switchback.protocol.routing.TypeNumbering;
 import dev.switchback.router.sql.Destination;
 import dev.switchback.router.sql.Entry;
 import dev.switchback.router.sql.Neighbourhood;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -25,23 +28,34 @@ final class RoutedEntry implements Entry {
     private final String beforeCommitSql;
     private final String sealSql;
     private final String pass;
-    private final boolean keepsToldTypes;
-    private final Map<Integer, Container> containers;
+    private final DatabaseName name;
+    private final Destination.Server server;
+    private final Set<Integer> containers;
+
+    /** Null until the store has been asked. */
+    private @Nullable TypeNumbering typeNumbering;
 
     /** @param mirrored those of the session's links that have another store */
     RoutedEntry(
-            String dataset,
+            DatabaseName name,
             Destination.Server server,
             GateEntry admission,
             List<GateEntry.LinkState> mirrored,
             String pass,
             RoutedDatabases.Shared shared) {
-        this.dataset = dataset;
+        this.name = name;
+        this.dataset = name.dataset();
+        this.server = server;
         this.admission = admission.withoutContainers();
         Map<Long, String> forms = admission.containers();
-        // Each of the user's types has an array.
-        this.keepsToldTypes = forms != null && !forms.isEmpty();
-        this.containers = shared.destinations().learnContainers(server, forms == null ? Map.of() : forms);
+        this.containers = shared.destinations().learnContainers(server, forms == null ? Set.of() : forms.keySet());
+        String digest = admission.typeNumbers();
+        this.typeNumbering = digest == null
+                ? TypeNumbering.OWN
+                : shared.destinations()
+                        .numberingsAt(server, dataset, digest)
+                        .map(read -> read.of(name))
+                        .orElse(null);
         this.mirrored = mirrored;
         this.shared = shared;
         StoreCalls calls = new StoreCalls(dataset);
@@ -72,13 +86,25 @@ final class RoutedEntry implements Entry {
     }
 
     @Override
-    public @Nullable Container containerOf(int type) {
-        return containers.get(type);
+    public boolean isContainer(int type) {
+        return containers.contains(type);
     }
 
     @Override
-    public @Nullable String toldTypesSql() {
-        return keepsToldTypes ? new StoreCalls(dataset).toldTypes() : null;
+    public @Nullable String typeNumberingSql() {
+        return typeNumbering == null ? new StoreCalls(dataset).typeNumbers() : null;
+    }
+
+    @Override
+    public void takeTypeNumbering(String answer) {
+        StoredNumberings read = StoredNumberings.read(Objects.requireNonNull(admission.typeNumbers()), answer);
+        shared.destinations().learnNumberings(server, dataset, read);
+        typeNumbering = read.of(name);
+    }
+
+    @Override
+    public TypeNumbering typeNumbering() {
+        return Objects.requireNonNull(typeNumbering);
     }
 
     @Override

@@ -36,8 +36,8 @@ record StoreCalls(String dataset) {
                         + datasets.stream().map(name -> '"' + name + '"').collect(Collectors.joining(",")) + "}')");
     }
 
-    String toldTypes() {
-        return "SELECT " + function("told_types($1)");
+    String typeNumbers() {
+        return "SELECT " + function("type_numbers()");
     }
 
     String beforeCommit() {

@@ -30,7 +30,6 @@ final class Carried {
 
     private final SessionClues clues;
     private final Prepared prepared;
-    private final UnlistedTypes types;
     private final HeldCursors cursors;
     private final Map<String, String> settings = new LinkedHashMap<>();
     private volatile @Nullable String anchor;
@@ -47,8 +46,7 @@ final class Carried {
     private boolean hasUnknownStatement;
     private boolean isUndoing;
 
-    Carried(SessionClues clues, Prepared prepared, UnlistedTypes types) {
-        this.types = types;
+    Carried(SessionClues clues, Prepared prepared) {
         this.clues = clues;
         this.cursors = new HeldCursors(clues);
         this.prepared = prepared;
@@ -152,7 +150,6 @@ final class Carried {
     private void readWithRoutines(Upstream server, Consumer<Effect> then) {
         // All go in one packet. The state is read a second time only if the functions have given new clues.
         int namesBefore = clues.settings().size() + clues.mentions().size();
-        types.askNames(server);
         SessionRoutines routines = new SessionRoutines(clues, server);
         read(server, true, wasRead -> {
             String hiddenBefore = clues.hiddenAnchor();
@@ -227,7 +224,6 @@ final class Carried {
                 restore(next, then);
             });
         } else {
-            types.askNumbers(next);
             makeSettings(
                     next,
                     new LinkedHashMap<>(),

@@ -47,7 +47,6 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Server
     private final SessionClues clues;
     private final Carried carried;
     private final TypeNumbers types;
-    private final ProgramTypes programTypes;
     private final ClientMessages inbox;
     private final Replies replies;
     private final Prepared prepared;
@@ -84,13 +83,10 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Server
         this.types = new TypeNumbers(credentials.parameters());
         this.prepared = new Prepared(this::cutter, clues, types);
         this.inbox = new ClientMessages(memory, this::cutter);
-        this.carried = new Carried(clues, prepared, types.unlisted());
-        this.programTypes =
-                new ProgramTypes(() -> sessions.toldTypes(database.dataset(), credentials.user()), types, credentials);
+        this.carried = new Carried(clues, prepared);
         StoreLogin login = new StoreLogin(loop, memory, sessions.endpoints(), credentials, database.dataset());
         this.seat = new ServerSeat(loop, database, login, carried, types, this);
-        SessionParts parts =
-                new SessionParts(seat, inbox, replies, prepared, carried, types, programTypes, sessions.metrics());
+        SessionParts parts = new SessionParts(seat, inbox, replies, prepared, carried, types, sessions.metrics());
         this.conversation = new Conversation(loop, parts, client::isWritable, this::close);
         this.ownBytes = OWN_BYTES + (client.pipeline().get(SslHandler.class) == null ? 0 : TLS_BYTES);
     }
@@ -188,10 +184,6 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Server
         if (server != null && server.hasEmptyBlock()) {
             return;
         }
-        Entry entry = seat.entry();
-        if (server != null && entry != null && programTypes.hasNews()) {
-            programTypes.agreeWith(server, entry);
-        }
         String anchor = carried.anchorUnasked();
         if (server == null && anchor != null) {
             // A listener or a lock's holder would not otherwise learn that its server is gone.
@@ -229,7 +221,6 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Server
     public void entered(Upstream server, Entry entry) {
         mayHaveMissedNotifications |= carried.listens() && lostCommits != null && entry.lostCommits() > lostCommits;
         lostCommits = entry.mode() == Entry.Mode.NEW ? entry.lostCommits() : null;
-        programTypes.agreeWith(server, entry);
     }
 
     @Override

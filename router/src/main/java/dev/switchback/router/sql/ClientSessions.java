@@ -8,7 +8,6 @@ import dev.switchback.pgwire.WireException;
 import io.netty.channel.Channel;
 import java.security.SecureRandom;
 import java.util.Collection;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -32,7 +31,6 @@ final class ClientSessions implements ClientLogin.Host {
     private final SqlMetrics metrics;
     private final Endpoints endpoints = new Endpoints();
     private final Map<Long, ClientSession> open = new ConcurrentHashMap<>();
-    private final Map<List<String>, ToldTypes> toldTypes = new ConcurrentHashMap<>();
     private final AtomicLong routeChanges = new AtomicLong();
     private volatile boolean stopping;
 
@@ -58,10 +56,6 @@ final class ClientSessions implements ClientLogin.Host {
 
     Endpoints endpoints() {
         return endpoints;
-    }
-
-    ToldTypes toldTypes(String dataset, String role) {
-        return toldTypes.computeIfAbsent(List.of(dataset, role), _ -> new ToldTypes());
     }
 
     Collection<ClientSession> all() {

@@ -9,11 +9,9 @@ import dev.switchback.pgwire.Wire;
 import dev.switchback.pgwire.WireException;
 import dev.switchback.router.sql.Statement.Kind;
 import dev.switchback.router.sql.Transaction.Stage;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +25,6 @@ final class Conversation implements Transactions.Host {
     private final Prepared prepared;
     private final Carried carried;
     private final TypeNumbers types;
-    private final ProgramTypes programTypes;
     private final SqlMetrics metrics;
     private final Transactions transactions;
     private final StandIn standIn;
@@ -44,8 +41,6 @@ final class Conversation implements Transactions.Host {
     private boolean copying;
     private boolean forwardsRest;
     private boolean midResult;
-    private @Nullable NumbersInValues renumbering;
-    private List<Integer> declaredTypes = List.of();
     private volatile boolean writesWhatStays;
 
     Conversation(Loop loop, SessionParts parts, BooleanSupplier clientHasRoom, Consumer<@Nullable Diagnostic> close) {
@@ -55,7 +50,6 @@ final class Conversation implements Transactions.Host {
         this.prepared = parts.prepared();
         this.carried = parts.carried();
         this.types = parts.types();
-        this.programTypes = parts.programTypes();
         this.metrics = parts.metrics();
         this.transactions = new Transactions(loop, parts, this);
         this.standIn = new StandIn(transactions, prepared, replies);
@@ -323,7 +317,6 @@ final class Conversation implements Transactions.Host {
             accept(message, true);
             transaction.hasBound |= runs || message.type() == Frontend.BIND;
             keepText(message, statement, transaction);
-            watchForTypeNumbers(message, server);
             prepared.forward(message, statement, transaction);
             if (runs) {
                 sent(message, statement, transaction);
@@ -362,28 +355,9 @@ final class Conversation implements Transactions.Host {
         return true;
     }
 
-    private void watchForTypeNumbers(Message message, Upstream server) {
-        if (message.type() == Frontend.QUERY || message.type() == Frontend.BIND) {
-            programTypes.watch(message, prepared.textOf(message), server);
-        } else if (message.type() == Frontend.DESCRIBE) {
-            List<Integer> declared = prepared.declaredTypesOf(message);
-            if (declared.stream().anyMatch(TypeNumbers::isUsers)) {
-                server.inTurn(() -> declaredTypes = declared, null);
-            }
-        } else if (message.type() == Frontend.EXECUTE) {
-            programTypes.watchRun(message, server);
-            Supplier<@Nullable NumbersInValues> ofRows = prepared.renumberingOf(message);
-            if (ofRows != null) {
-                server.inTurn(() -> renumbering = ofRows.get(), null);
-            }
-        }
-    }
-
     private void endResult() {
         midResult = false;
-        renumbering = null;
-        declaredTypes = List.of();
-        programTypes.endResult();
+        types.rows().endResult();
     }
 
     private void keepText(Message message, Statement statement, Transaction transaction) {
@@ -465,8 +439,7 @@ final class Conversation implements Transactions.Host {
                 hasNotice = true;
             }
             case Backend.ROW_DESCRIPTION, Backend.PARAMETER_DESCRIPTION -> {
-                types.toClient(reply.type(), reply.body(), declaredTypes);
-                declaredTypes = List.of();
+                types.toClient(reply.type(), reply.body());
             }
             case Backend.DATA_ROW, Backend.COPY_DATA, Backend.FUNCTION_RESULT -> {
                 if (!midResult && transaction != null && transaction.hasRun) {
@@ -474,15 +447,15 @@ final class Conversation implements Transactions.Host {
                     transaction.clearance.noteResult();
                 }
                 midResult = true;
-                if (renumbering != null && reply.type() == Backend.DATA_ROW && reply.isFirst() && reply.isLast()) {
-                    renumbering.change(reply.body());
-                }
             }
             case Backend.COMMAND_COMPLETE, Backend.PORTAL_SUSPENDED -> completed(reply, transaction);
             case Backend.COPY_IN -> copying = eager = true;
             default -> {}
         }
-        replies.add(programTypes.toClient(reply));
+        Part shown = types.rows().toClient(reply);
+        if (shown != null) {
+            replies.add(shown);
+        }
     }
 
     private void completed(Part reply, @Nullable Transaction transaction) {

@@ -1,5 +1,6 @@
 package dev.switchback.router.sql;
 
+import dev.switchback.protocol.routing.TypeNumbering;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -32,19 +33,16 @@ public interface Entry {
     /** It names a move's old store, which no longer has the authority. So whatever it can still write stays behind. */
     boolean isLeftBehind();
 
-    /** How a value holds other types' numbers in its binary form. */
-    enum Container {
-        ARRAY,
-        COMPOSITE
-    }
+    /** Whether this listed type is an array or a composite, whose binary form has other types' numbers. */
+    boolean isContainer(int type);
 
-    /** Null for any other of this store's types. */
+    /** A statement to run at once, which gives one text for {@link #takeTypeNumbering}. Null if the router has that already. */
     @Nullable
-    Container containerOf(int type);
+    String typeNumberingSql();
 
-    /** Between transactions: takes what {@link ToldTypes} knows of the session's role, and gives what the store does. Null if it keeps none. */
-    @Nullable
-    String toldTypesSql();
+    void takeTypeNumbering(String answer);
+
+    TypeNumbering typeNumbering();
 
     /** The view that each transaction locks first, qualified and quoted. */
     String gate();

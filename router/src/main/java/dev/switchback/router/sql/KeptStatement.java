@@ -2,6 +2,7 @@ package dev.switchback.router.sql;
 
 import dev.switchback.pgwire.Diagnostic;
 import dev.switchback.pgwire.Wire;
+import dev.switchback.protocol.sql.SqlLexer;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +18,7 @@ final class KeptStatement {
     final String name;
     final Statement statement;
     final CharSequence text;
-    final TypeLookup lookup;
+    final TypeQuestion question;
     final List<Integer> declaredTypes;
 
     /** If SQL made it, SQL makes it again, so that the server lists it alike. */
@@ -35,7 +36,7 @@ final class KeptStatement {
         this.name = name;
         this.statement = statement;
         this.text = text;
-        this.lookup = TypeLookup.of(text);
+        this.question = TypeQuestion.of(text);
         this.declaredTypes = declaredTypes;
     }
 
@@ -56,17 +57,10 @@ final class KeptStatement {
         return kept;
     }
 
-    boolean mayMeetOtherNumbers(TypeNumbers types) {
-        return types.showsOtherNumbers() || (shape != null && shape.hasTypesFromElsewhere(types.names()));
-    }
-
-    /** In the present server's numbers, or none if the client has those too. */
-    List<Integer> renumberedParameterTypes(TypeNumbers types) {
-        if (!mayMeetOtherNumbers(types)) {
-            return List.of();
-        }
-        List<Integer> declared = declaredTypes.stream().map(types::toServer).toList();
-        return shape == null ? declared : shape.parameterTypesAt(types.names(), declared);
+    /** The other two give whatever their cursor or their statement gives by then. */
+    boolean isDescribable() {
+        SqlLexer first = new SqlLexer(text);
+        return first.next() && !first.is("fetch") && !first.is("execute");
     }
 
     long heldBytes() {
@@ -74,7 +68,7 @@ final class KeptStatement {
         return OWN_BYTES
                 + name.length()
                 + copies * text.length()
-                + (long) declaredTypes.size() * BYTES_PER_TYPE
+                + (long) (declaredTypes.size() + question.operands().size()) * BYTES_PER_TYPE
                 + (shape == null ? 0 : shape.heldBytes());
     }
 
@@ -84,12 +78,15 @@ final class KeptStatement {
      * @param inBlock the server is in a transaction block that has not failed
      */
     void prepareAgain(Upstream server, TypeNumbers types, boolean inBlock, Consumer<Diagnostic> failed) {
-        List<Integer> declared = declaredTypes.stream().map(types::toServer).toList();
-        List<Integer> parameterTypes = shape == null ? declared : shape.parameterTypesAt(types.names(), declared);
-        Shape there = new Shape(types);
+        NumbersInRequests numbers = new NumbersInRequests(types, question);
+        List<Integer> parameterTypes =
+                numbers.parameterTypes(shape == null ? declaredTypes : shape.parameterTypes(declaredTypes));
+        String prepare = origin == null ? null : origin.text().substring(0, origin.bodyStart()) + numbers.inText(text);
+        Shape there = new Shape(types, question);
         Runnable send = () -> {
             server.closeStatement(name);
-            (origin == null ? server.parse(name, text, parameterTypes) : server.run(origin.text())).onFailure(failed);
+            (prepare == null ? server.parse(name, numbers.inText(text), parameterTypes) : server.run(prepare))
+                    .onFailure(failed);
             server.describe(name, there).onFailure(failed);
         };
         if (inBlock && LiteralSettings.matterTo(text)) {

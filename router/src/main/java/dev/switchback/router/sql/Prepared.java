@@ -4,7 +4,6 @@ import dev.switchback.pgwire.Backend;
 import dev.switchback.pgwire.Diagnostic;
 import dev.switchback.pgwire.Frontend;
 import dev.switchback.pgwire.Wire;
-import dev.switchback.protocol.sql.SqlLexer;
 import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -14,8 +13,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +30,6 @@ final class Prepared {
     private final TypeNumbers types;
     private final Map<String, KeptStatement> statements = new HashMap<>(2);
     private final Map<String, Statement> portals = new HashMap<>(2);
-    private final Map<String, Supplier<@Nullable NumbersInValues>> renumberedPortals = new HashMap<>(0);
     private final LiteralSettings literalSettings = new LiteralSettings();
     /** Those whose Parse is about to be sent again. The client may have their descriptions already. */
     private final Map<String, KeptStatement> rewound = new HashMap<>(0);
@@ -77,13 +73,6 @@ final class Prepared {
         }
         KeptStatement kept = statements.get(Wire.readText(Wire.skipText(message.body())));
         return kept == null ? null : kept.text;
-    }
-
-    /** The numbers that the client gave for the parameters of what this Describe is about. */
-    List<Integer> declaredTypesOf(Message describe) {
-        ByteBuf body = describe.body();
-        KeptStatement kept = Wire.readType(body) == Frontend.STATEMENT ? statements.get(Wire.readText(body)) : null;
-        return kept == null ? List.of() : kept.declaredTypes;
     }
 
     /** The server refuses to prepare several. */
@@ -184,17 +173,13 @@ final class Prepared {
     /** Sends a message for which the server lacks nothing. */
     void forward(Message message, Statement statement, Transaction transaction) {
         Upstream server = transaction.server;
-        byte[] bytes = types.tables().toServer(message);
+        byte[] bytes = withServersNumbers(message, statement, server);
         String made = null;
         if (message.type() == Frontend.PARSE) {
-            bytes = types.toServer(bytes);
             made = Wire.readText(message.body());
             if (rewound.remove(made) != null) {
                 server.closeStatement(made);
             }
-        } else if (message.type() == Frontend.BIND) {
-            KeptStatement bound = statements.get(Wire.readText(Wire.skipText(message.body())));
-            bytes = bound == null ? bytes : renumbered(message, bound, transaction.entry);
         } else if (message.type() == Frontend.QUERY || message.type() == Frontend.EXECUTE) {
             statement.deallocates().forEach(name -> standInFor(name, server));
             SqlPrepare prepares = statement.prepares();
@@ -207,32 +192,49 @@ final class Prepared {
         }
     }
 
-    private byte[] renumbered(Message bind, KeptStatement bound, Entry entry) {
-        byte[] bytes = bound.lookup.toServer(bind, types);
-        String portal = Wire.readText(bind.body());
-        renumberedPortals.remove(portal);
-        List<Integer> parameterTypes = bind.isWhole() ? bound.renumberedParameterTypes(types) : List.of();
-        try {
-            if (bind.isWhole() && bound.mayMeetOtherNumbers(types)) {
-                IntPredicate isBinary = NumbersInValues.binaryResultsOf(bytes);
-                renumberedPortals.put(portal, () -> {
-                    Shape shape = bound.shape;
-                    return shape == null ? null : NumbersInValues.toClient(isBinary, shape, entry, types);
-                });
-            }
-            return parameterTypes.isEmpty()
-                    ? bytes
-                    : NumbersInValues.toServer(bytes, parameterTypes, bound.shape, entry, types);
-        } catch (IndexOutOfBoundsException malformed) {
-            // The server says what is wrong with it.
-            return bytes;
+    /** Also has the rows that it brings given the client's. */
+    private byte[] withServersNumbers(Message message, Statement statement, Upstream server) {
+        char type = message.type();
+        if (type == Frontend.BIND) {
+            return bindWithServersNumbers(message);
         }
+        if (type == Frontend.EXECUTE && !types.changeNothing()) {
+            types.rows().beforeExecute(message, server);
+        }
+        if (type != Frontend.PARSE && type != Frontend.QUERY) {
+            return message.bytes();
+        }
+        CharSequence sql = message.textAt(type == Frontend.PARSE ? Wire.skipText(message.body()) : message.body());
+        boolean isWatchedQuery = type == Frontend.QUERY && !types.changeNothing();
+        TypeQuestion question =
+                type == Frontend.PARSE || isWatchedQuery ? questionIn(sql, statement) : TypeQuestion.NONE;
+        if (isWatchedQuery) {
+            types.noteQuery(sql);
+            types.rows().beforeQuery(question, server);
+        }
+        return types.tables().areWatched() && TableNumbers.isQuestion(sql)
+                ? types.tables().toServer(message)
+                : new NumbersInRequests(types, question).inStatement(message);
     }
 
-    /** How the rows of this Execute must be changed, if they must. It is asked in its turn, once the statement has been described. */
-    @Nullable
-    Supplier<@Nullable NumbersInValues> renumberingOf(Message execute) {
-        return renumberedPortals.isEmpty() ? null : renumberedPortals.get(Wire.readText(execute.body()));
+    private byte[] bindWithServersNumbers(Message bind) {
+        KeptStatement bound = statements.get(Wire.readText(Wire.skipText(bind.body())));
+        if (bound == null) {
+            return bind.bytes();
+        }
+        if (!types.changeNothing()) {
+            boolean runsAnother = !bound.statement.executes().isEmpty();
+            types.rows()
+                    .beforeBind(bind, bound, runsAnother ? questionIn(bound.text, bound.statement) : bound.question);
+        }
+        return new NumbersInRequests(types, bound.question).inBind(bind, bound.declaredTypes);
+    }
+
+    private TypeQuestion questionIn(CharSequence sql, Statement statement) {
+        return TypeQuestion.of(sql, statement.executes(), name -> {
+            KeptStatement kept = statements.get(name);
+            return kept == null ? TypeQuestion.NONE : kept.question;
+        });
     }
 
     /** One that is only going to be dropped need not be valid any more. */
@@ -259,10 +261,8 @@ final class Prepared {
 
     private void describe(KeptStatement kept, Upstream server, Consumer<Diagnostic> failed) {
         kept.settings = server.parameters();
-        SqlLexer first = new SqlLexer(kept.text);
-        // These two give whatever their cursor or their statement gives by then.
-        if (first.next() && !first.is("fetch") && !first.is("execute")) {
-            Shape shape = new Shape(types);
+        if (kept.isDescribable()) {
+            Shape shape = new Shape(types, kept.question);
             server.describe(kept.name, shape).onFailure(failed);
             server.ifAllAccepted(() -> reweigh(kept, () -> kept.shape = shape));
         }
@@ -290,7 +290,7 @@ final class Prepared {
                     return change(Wire.readText(body), null);
                 }
                 String portal = Wire.readText(body);
-                renumberedPortals.remove(portal);
+                types.rows().forgetPortal(portal);
                 portalBytes -= portals.remove(portal) == null ? 0 : BYTES_PER_NAME + portal.length();
             }
             case Frontend.QUERY -> {
@@ -407,7 +407,7 @@ final class Prepared {
     void noteNoTransaction() {
         rewound.clear();
         portals.clear();
-        renumberedPortals.clear();
+        types.noteNoTransaction();
         portalBytes = 0;
     }
 

@@ -252,7 +252,8 @@ final class ServerSeat implements Upstream.Listener, StoreSearch.Host {
         dismissal = null;
         isRestoring = true;
         types.tables().changeServer();
-        types.arrive(next.store());
+        types.arrive(next.store(), next.entry());
+        types.requireSameNumbers();
         carried.restore(next.server(), failure -> {
             if (failure == null) {
                 settleIn(next);
@@ -283,7 +284,7 @@ final class ServerSeat implements Upstream.Listener, StoreSearch.Host {
         backend = found.entry() == null ? null : found.process() + " " + found.startedAt();
         found.server().setServing(true);
         entry = found.entry();
-        types.arrive(found.store());
+        types.arrive(found.store(), found.entry());
         if (entry != null) {
             host.entered(found.server(), entry);
         }

@@ -8,5 +8,4 @@ record SessionParts(
         Prepared prepared,
         Carried carried,
         TypeNumbers types,
-        ProgramTypes programTypes,
         SqlMetrics metrics) {}

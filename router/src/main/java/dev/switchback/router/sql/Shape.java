@@ -9,10 +9,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** What a prepared statement takes and gives, as one server described it. */
@@ -24,24 +21,27 @@ final class Shape {
     private static final int LENGTH_BYTES = 2;
     private static final int FORMAT_BYTES = 2;
 
-    private final Map<Integer, String> typeNames;
+    /** Stands for a type that its store did not list, such as a table's row. That may be made anew under its name. */
+    private static final int UNLISTED = 0;
+
+    private final TypeNumbers types;
+    private final TypeQuestion question;
+
+    // By the numbers that the client is shown.
     private final List<Integer> parameterTypes = new ArrayList<>(0);
-    /** These have other numbers on another server, so the digest has only their places. Anonymous records may hold such. */
     private final List<Integer> usersColumnTypes = new ArrayList<>(0);
 
-    private final List<Integer> usersColumnPlaces = new ArrayList<>(0);
-    private final TypeNumbers types;
-
-    // The client's numbers of the types that no store lists, by their places.
-    private final Map<Integer, Integer> unlistedParameters = new HashMap<>(0);
-    private final Map<Integer, Integer> unlistedColumns = new HashMap<>(0);
-
+    private List<NumberedColumn> numberedColumns = List.of();
     private long[] origins = {};
     private byte[] columnsDigest = {};
 
-    Shape(TypeNumbers types) {
-        this.typeNames = types.names();
+    Shape(TypeNumbers types, TypeQuestion question) {
         this.types = types;
+        this.question = question;
+    }
+
+    List<NumberedColumn> numberedColumns() {
+        return numberedColumns;
     }
 
     /** Where its columns come from, as the client is shown that. None unless {@link TableNumbers#areWatched}. */
@@ -55,11 +55,10 @@ final class Shape {
         ByteBuf body = description.body();
         if (description.type() == Backend.PARAMETER_DESCRIPTION) {
             for (int left = Wire.readCount(body); left > 0; left--) {
-                int type = body.readInt();
-                noteIfUnlisted(unlistedParameters, parameterTypes.size(), type);
-                parameterTypes.add(type);
+                parameterTypes.add(shown(body.readInt()));
             }
         } else {
+            numberedColumns = NumberedColumn.in(body.duplicate(), question, types);
             takeColumns(body);
         }
     }
@@ -79,11 +78,9 @@ final class Shape {
             int type = body.readInt();
             int modifier = body.skipBytes(LENGTH_BYTES).readInt();
             body.skipBytes(FORMAT_BYTES);
-            noteIfUnlisted(unlistedColumns, place, type);
             boolean isUsers = TypeNumbers.isUsers(type);
-            if (isUsers || NumbersInValues.ANONYMOUS.containsKey(type)) {
-                usersColumnTypes.add(type);
-                usersColumnPlaces.add(place);
+            if (isUsers) {
+                usersColumnTypes.add(shown(type));
             }
             digest.update(ByteBuffer.allocate(2 * Integer.BYTES)
                     .putInt(isUsers ? 0 : type)
@@ -93,18 +90,8 @@ final class Shape {
         columnsDigest = digest.digest();
     }
 
-    private void noteIfUnlisted(Map<Integer, Integer> byPlace, int place, int type) {
-        if (TypeNumbers.isUsers(type) && !typeNames.containsKey(type)) {
-            byPlace.put(place, types.toClient(type));
-        }
-    }
-
-    Map<Integer, Integer> unlistedParameters() {
-        return unlistedParameters;
-    }
-
-    Map<Integer, Integer> unlistedColumns() {
-        return unlistedColumns;
+    private int shown(int own) {
+        return TypeNumbers.isUsers(own) && !types.isListed(own) ? UNLISTED : types.toClient(own);
     }
 
     private static MessageDigest newDigest() {
@@ -117,72 +104,34 @@ final class Shape {
 
     int heldBytes() {
         return DIGEST_BYTES
-                + (parameterTypes.size()
-                                + usersColumnTypes.size()
-                                + 2 * (unlistedParameters.size() + unlistedColumns.size()))
-                        * BYTES_PER_TYPE
+                + (parameterTypes.size() + usersColumnTypes.size() + numberedColumns.size()) * BYTES_PER_TYPE
                 + origins.length * Long.BYTES;
     }
 
-    /** In another server's numbers. A type that cannot be found there stays as it was declared, if it was. */
-    List<Integer> parameterTypesAt(Map<Integer, String> namesThere, List<Integer> declared) {
+    /** One that is not listed stays as it was declared, if it was. */
+    List<Integer> parameterTypes(List<Integer> declared) {
         return IntStream.range(0, parameterTypes.size())
-                .mapToObj(at -> numberAt(namesThere, parameterTypes.get(at))
-                        .orElse(at < declared.size() ? declared.get(at) : 0))
+                .mapToObj(at -> parameterTypes.get(at) == UNLISTED && at < declared.size()
+                        ? declared.get(at)
+                        : parameterTypes.get(at))
                 .toList();
-    }
-
-    /** Whether it has any of the user's types, under another store's numbers. */
-    boolean hasTypesFromElsewhere(Map<Integer, String> namesHere) {
-        return (!usersColumnTypes.isEmpty() || parameterTypes.stream().anyMatch(TypeNumbers::isUsers))
-                && !typeNames.equals(namesHere);
-    }
-
-    /** The user's types among its columns, by their places, in another server's numbers. */
-    Map<Integer, Integer> columnTypesAt(Map<Integer, String> namesThere) {
-        Map<Integer, Integer> there = new HashMap<>();
-        for (int at = 0; at < usersColumnTypes.size(); at++) {
-            there.put(
-                    usersColumnPlaces.get(at),
-                    numberAt(namesThere, usersColumnTypes.get(at)).orElse(0));
-        }
-        return there;
-    }
-
-    int ownNumberOf(Map<Integer, String> namesThere, int type) {
-        return Optional.ofNullable(namesThere.get(type))
-                .filter(name -> !name.equals(typeNames.get(type)))
-                .flatMap(name -> TypeNumbers.numberIn(typeNames, name))
-                .orElse(type);
-    }
-
-    private Optional<Integer> numberAt(Map<Integer, String> namesThere, int type) {
-        if (!TypeNumbers.isUsers(type)) {
-            return Optional.of(type);
-        }
-        return Optional.ofNullable(typeNames.get(type))
-                .flatMap(name ->
-                        name.equals(namesThere.get(type)) ? Optional.of(type) : TypeNumbers.numberIn(namesThere, name));
     }
 
     /** By what PostgreSQL keeps or compares when it plans a statement again. */
     boolean isSameAs(Shape other) {
         return Arrays.equals(columnsDigest, other.columnsDigest)
-                && areSameTypes(usersColumnTypes, other, other.usersColumnTypes)
-                && areSameTypes(parameterTypes, other, other.parameterTypes);
+                && areSameTypes(usersColumnTypes, other.usersColumnTypes)
+                && areSameTypes(parameterTypes, other.parameterTypes);
     }
 
-    private boolean areSameTypes(List<Integer> mine, Shape other, List<Integer> theirs) {
+    private static boolean areSameTypes(List<Integer> mine, List<Integer> theirs) {
         return mine.size() == theirs.size()
-                && IntStream.range(0, mine.size()).allMatch(at -> isSameType(mine.get(at), other, theirs.get(at)));
+                && IntStream.range(0, mine.size()).allMatch(at -> isSameType(mine.get(at), theirs.get(at)));
     }
 
-    private boolean isSameType(int mine, Shape other, int theirs) {
-        if (!TypeNumbers.isUsers(mine) || !TypeNumbers.isUsers(theirs)) {
-            return mine == theirs;
-        }
-        // A type that was made after the last session entered its store has no name here.
-        String name = typeNames.get(mine);
-        return name == null || name.equals(other.typeNames.getOrDefault(theirs, name));
+    private static boolean isSameType(int mine, int theirs) {
+        return mine == theirs
+                || (mine == UNLISTED && TypeNumbers.isUsers(theirs))
+                || (theirs == UNLISTED && TypeNumbers.isUsers(mine));
     }
 }

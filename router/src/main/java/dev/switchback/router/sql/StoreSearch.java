@@ -195,13 +195,31 @@ final class StoreSearch {
                     host.mayLeave();
                     closed(store, entered.failure());
                 } else {
-                    succeed(new Found(store, server, entry, started.text(), process.text()));
+                    succeedWithTypes(new Found(store, server, entry, started.text(), process.text()), entry);
                 }
             } catch (SqlRefusal refusal) {
                 fail(PortErrors.of(refusal));
             }
         });
         server.flush();
+    }
+
+    private void succeedWithTypes(Found found, Entry entry) {
+        String sql = entry.typeNumberingSql();
+        if (sql == null) {
+            succeed(found);
+            return;
+        }
+        Answer numbering = found.server().run(sql);
+        found.server().whenQuiet(() -> {
+            if (!over && numbering.succeeded()) {
+                entry.takeTypeNumbering(numbering.text());
+                succeed(found);
+            } else if (!over) {
+                closed(found.store(), numbering.failure());
+            }
+        });
+        found.server().flush();
     }
 
     private static List<@Nullable String> decoded(List<@Nullable String> row) {

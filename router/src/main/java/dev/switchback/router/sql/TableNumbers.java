@@ -49,6 +49,10 @@ final class TableNumbers {
                 && "UTF8".equals(login.get("client_encoding"));
     }
 
+    static boolean isQuestion(CharSequence sql) {
+        return QUESTION.matcher(sql).matches();
+    }
+
     boolean areWatched() {
         return isPgjdbc;
     }

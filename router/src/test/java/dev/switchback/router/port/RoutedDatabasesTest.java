@@ -294,6 +294,7 @@ class RoutedDatabasesTest {
                 false,
                 false,
                 Map.of(),
+                null,
                 0,
                 old ? null : Token.hashOf(pass),
                 IntStream.range(0, open.length)

@@ -8,10 +8,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.pgwire.Wire;
+import dev.switchback.protocol.routing.TypeNumbering;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Types;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -143,6 +145,12 @@ class HandoffTest extends PortFixture {
             glad.setValue("glad");
             insert.setObject(1, glad, Types.OTHER);
             insert.execute();
+            String number = "SELECT 'mood'::regtype::oid";
+            router.numberingsByStore.put(
+                    next.name,
+                    new TypeNumbering(Map.of(
+                            Long.valueOf(next.texts(number).getFirst()),
+                            Long.valueOf(store.texts(number).getFirst()))));
             store.turn("CLOSED");
             next.turn("NEW");
             router.route(next.at("127.0.0.1"));

@@ -2,6 +2,7 @@ package dev.switchback.router.sql;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.switchback.protocol.routing.TypeNumbering;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,7 +25,8 @@ final class StandInRouter implements Databases, Database, Room, Roster, Neighbou
     volatile long capacityBytes = 48 << 20;
     volatile boolean prepares;
     volatile boolean firesInTurns;
-    final Map<Integer, Entry.Container> containers = new ConcurrentHashMap<>();
+    final Set<Integer> containers = ConcurrentHashMap.newKeySet();
+    final Map<String, TypeNumbering> numberingsByStore = new ConcurrentHashMap<>();
     volatile boolean leftBehind;
     final AtomicInteger entries = new AtomicInteger();
     volatile long lostCommits;
@@ -112,7 +114,10 @@ final class StandInRouter implements Databases, Database, Room, Roster, Neighbou
     @Override
     public Entry entered(Destination store, List<String> row) {
         entries.incrementAndGet();
-        return new StandInEntry(row.get(0), Entry.Mode.valueOf(row.get(1)));
+        return new StandInEntry(
+                row.get(0),
+                Entry.Mode.valueOf(row.get(1)),
+                numberingsByStore.getOrDefault(store.name(), TypeNumbering.OWN));
     }
 
     @Override
@@ -172,7 +177,10 @@ final class StandInRouter implements Databases, Database, Room, Roster, Neighbou
         private final Mode mode;
         private final long lostBefore = lostCommits;
 
-        StandInEntry(String gate, Mode mode) {
+        private final TypeNumbering numbering;
+
+        StandInEntry(String gate, Mode mode, TypeNumbering numbering) {
+            this.numbering = numbering;
             this.gate = gate;
             this.mode = mode;
         }
@@ -198,13 +206,23 @@ final class StandInRouter implements Databases, Database, Room, Roster, Neighbou
         }
 
         @Override
-        public Container containerOf(int type) {
-            return containers.get(type);
+        public boolean isContainer(int type) {
+            return containers.contains(type);
         }
 
         @Override
-        public String toldTypesSql() {
-            return null;
+        public String typeNumberingSql() {
+            return numbering.changesNothing() ? null : "SELECT ''::text";
+        }
+
+        @Override
+        public void takeTypeNumbering(String answer) {
+            calls.add("takeTypeNumbering");
+        }
+
+        @Override
+        public TypeNumbering typeNumbering() {
+            return numbering;
         }
 
         @Override

@@ -5,6 +5,8 @@ import static dev.switchback.router.sql.RawClient.bindAndRun;
 import static dev.switchback.router.sql.RawClient.parse;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.pgwire.Frontend;
+import dev.switchback.protocol.routing.TypeNumbering;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
@@ -12,6 +14,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -31,13 +34,23 @@ class TypeNumbersTest extends PortFixture {
         for (StandInStore each : new StandInStore[] {store, next}) {
             each.execute("CREATE TYPE mood AS ENUM ('glad'); CREATE TABLE moods AS SELECT 'glad'::mood AS mood");
             each.execute("CREATE TYPE pair AS (mood mood, n int)");
-            router.containers.put(numberOf(each, "pair"), Entry.Container.COMPOSITE);
-            router.containers.put(numberOf(each, "pair[]"), Entry.Container.ARRAY);
+            router.containers.add(numberOf(each, "pair"));
+            router.containers.add(numberOf(each, "pair[]"));
         }
         router.route(store.at("127.0.0.1"));
     }
 
+    /** As an agent does it. */
     private void cutOver() {
+        Map<Long, Long> numbers = new HashMap<>();
+        for (String type : List.of("mood", "mood[]", "pair", "pair[]", "moods", "moods[]")) {
+            numbers.put((long) numberOf(next, type), (long) numberOf(store, type));
+        }
+        cutOver(numbers);
+    }
+
+    private void cutOver(Map<Long, Long> firstNumbers) {
+        router.numberingsByStore.put(next.name, new TypeNumbering(firstNumbers));
         store.turn("CLOSED");
         next.turn("NEW");
         router.route(next.at("127.0.0.1"));
@@ -119,10 +132,6 @@ class TypeNumbersTest extends PortFixture {
         assertThat(store.texts("SELECT due FROM fee")).containsExactly("5");
     }
 
-    private static int numberOf(StandInStore in, String type) {
-        return Integer.parseInt(in.texts("SELECT '" + type + "'::regtype::oid").getFirst());
-    }
-
     @Test
     void aNumberThatWasAskedForByItselfStaysGood() {
         try (RawClient client = client()) {
@@ -132,29 +141,6 @@ class TypeNumbersTest extends PortFixture {
             client.ask("TABLE moods");
 
             assertThat(client.firstColumnType).isEqualTo(numberOf(store, "mood"));
-        }
-    }
-
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                " FROM pg_type t JOIN pg_namespace ns ON typnamespace = ns.oid",
-                ", attname, atttypid FROM pg_type t LEFT JOIN pg_attribute ON attrelid = typrelid"
-            })
-    void aProgramThatAskedByNameKeepsThatNumberOnItsLaterConnections(String more) {
-        String question = "SELECT t.oid, typarray" + more + " WHERE typname = 'mood'";
-        int told = numberOf(store, "mood");
-        try (RawClient first = client()) {
-            assertThat(first.ask(question)).contains("D:" + told);
-        }
-        cutOver();
-        try (RawClient later = client()) {
-            later.ask("TABLE moods");
-
-            assertThat(later.firstColumnType).isEqualTo(told);
-            assertThat(later.ask(question)).contains("D:" + told);
-            assertThat(later.ask("SELECT oid, typarray FROM pg_type WHERE typtype = 'e'"))
-                    .contains("D:" + numberOf(next, "mood"));
         }
     }
 
@@ -182,19 +168,6 @@ class TypeNumbersTest extends PortFixture {
             assertThat(first.send(inText).read()).isEqualTo(toldInText);
             second.send(inBinary).read();
             assertThat(second.firstValue).isEqualTo(toldInBinary);
-        }
-    }
-
-    @ParameterizedTest
-    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
-            pair   | typelem, oid FROM pg_type WHERE typname = '_pair'
-            pair[] | typarray FROM pg_type JOIN pg_class c ON c.oid = typrelid WHERE typname = 'pair'""")
-    void anApplicationsOwnQuestionGetsTheNumberThatSqlCanUse(String type, String question) {
-        try (RawClient client = client()) {
-            client.ask("SELECT NULL::" + type);
-            cutOver();
-
-            assertThat(client.ask("SELECT " + question)).contains("D:" + numberOf(next, type));
         }
     }
 
@@ -270,13 +243,6 @@ class TypeNumbersTest extends PortFixture {
         }
     }
 
-    /** An oid[] in binary form. */
-    private static byte[] arrayOf(int number) {
-        ByteBuffer array = ByteBuffer.allocate(28);
-        array.asIntBuffer().put(new int[] {1, 0, 26, 1, 1, Integer.BYTES, number});
-        return array.array();
-    }
-
     @Test
     void theNumbersInsideAnonymousRecordsStayToo() {
         try (RawClient client = client()) {
@@ -310,28 +276,192 @@ class TypeNumbersTest extends PortFixture {
         }
     }
 
-    @Test
-    void aTypeKeepsItsNumberThoughAnotherWasLookedUp() {
-        TypeNumbers types = new TypeNumbers(Map.of());
-        types.arrive(new Destination("old", store.at("localhost").server(), "", Map.of(20000, "mood", 20001, "tags")));
-        int tags = types.toClient(20001);
-        types.lookedUp(types.toClient(20000));
-        types.arrive(new Destination("new", next.at("localhost").server(), "", Map.of(30000, "mood", 30001, "tags")));
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            mood   | t.oid, typarray FROM pg_type t JOIN pg_namespace ns ON typnamespace = ns.oid WHERE typname = 'mood'
+            mood[] | typarray FROM pg_type WHERE typname = 'mood'
+            mood   | oid FROM pg_type WHERE typtype = 'e'
+            mood   | 'mood'::regtype::oid
+            mood   | CAST(atttypid AS integer) FROM pg_attribute WHERE attrelid = 'moods'::regclass AND attnum = 1
+            mood   | enumtypid::text FROM pg_enum
+            moods  | reltype FROM pg_class WHERE relname = 'moods'
+            pair   | typelem, oid FROM pg_type WHERE typname = '_pair'""")
+    void aLaterSessionIsToldTheFirstNumberHoweverItAsks(String type, String question) {
+        cutOver();
+        try (RawClient later = client()) {
+            later.ask("SELECT NULL::" + type);
 
-        assertThat(types.toClient(30000)).isEqualTo(30000);
-        assertThat(types.toClient(30001)).isEqualTo(tags);
+            assertThat(later.firstColumnType).isEqualTo(numberOf(store, type));
+            assertThat(later.ask("SELECT " + question)).contains("D:" + numberOf(store, type) + " ");
+        }
+    }
+
+    /** The enum's first number is a table's here, as is usual between two young servers. */
+    private int cutOverToWhereATableHasTheNumber() {
+        int table = Integer.parseInt(next.texts("SELECT 'notes'::regclass::oid").getFirst());
+        next.execute("INSERT INTO notes VALUES (" + table + ", 'kept')");
+        cutOver(Map.of((long) numberOf(next, "mood"), (long) table));
+        return table;
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            glad  | enumlabel FROM pg_enum WHERE enumtypid = #
+            mood  | typname FROM pg_catalog.pg_type t WHERE t.oid OPERATOR(pg_catalog.=) #
+            mood  | typname FROM pg_type WHERE oid IN (1, #) AND typnamespace <> 11
+            mood  | typname FROM pg_type t WHERE CAST(# AS oid) = t.oid
+            _mood | t.typname FROM pg_type AS t LEFT JOIN pg_range AS r ON oid = rngtypid WHERE t.typelem = ANY (ARRAY[#::oid])
+            mood  | format_type(#, NULL)
+            mood  | #::oid::regtype::text
+            mood  | pg_catalog.format_type(tp, -1) FROM (VALUES (#::pg_catalog.oid)) s(tp)
+            notes | relname FROM pg_class c JOIN pg_type t ON t.oid = reltype WHERE c.oid = #
+            notes | (SELECT relname FROM pg_class WHERE oid = #) FROM pg_type WHERE oid = 16
+            int4  | typname FROM pg_attribute JOIN pg_type t ON t.oid = atttypid WHERE attrelid = # AND attnum = 1
+            kept  | body, pg_typeof(body) FROM notes WHERE id = #""")
+    void aNumberFindsTheTypeOrTheTableByWhatItIsUsedFor(String found, String question) {
+        int number = cutOverToWhereATableHasTheNumber();
+        String sql = "SELECT " + question;
+        byte[] bound = ByteBuffer.allocate(Integer.BYTES).putInt(number).array();
+        try (RawClient client = client()) {
+            client.ask("TABLE moods");
+            assertThat(client.firstColumnType).isEqualTo(number);
+
+            assertThat(client.ask(sql.replace("#", "" + number))).contains("D:" + found + " ");
+            assertThat(client.send(parse("", sql.replace("#", "$1"))
+                                    .andThen(bindAndRun("", bound))
+                                    .andThen(SYNC))
+                            .read())
+                    .contains("D:" + found + " ");
+            client.ask("PREPARE question AS " + sql.replace("#", "$1"));
+            assertThat(client.ask("EXECUTE question ('" + number + "')")).contains("D:" + found + " ");
+        }
     }
 
     @Test
-    void twoTypesNeverShareANumber() {
-        TypeNumbers types = new TypeNumbers(Map.of());
-        types.arrive(new Destination("old", store.at("localhost").server(), "", Map.of(20000, "mood", 20001, "size")));
-        int mood = types.toClient(20000);
-        types.arrive(new Destination("new", next.at("localhost").server(), "", Map.of(19999, "mood", 20000, "size")));
-        int size = types.toClient(20000);
+    void aNumberThatMayMeanEitherEndsTheSessionThatWasShownIt() {
+        String question =
+                "SELECT typname FROM pg_type, pg_class c, (VALUES (%d)) v(n) WHERE c.oid = n AND pg_type.oid = reltype"
+                        .formatted(cutOverToWhereATableHasTheNumber());
+        try (RawClient client = client()) {
+            assertThat(client.ask(question)).contains("D:notes");
+            client.ask("TABLE moods");
 
-        assertThat(types.toClient(19999)).isEqualTo(mood).isNotEqualTo(size);
-        assertThat(types.toServer(mood)).isEqualTo(19999);
-        assertThat(types.toServer(size)).isEqualTo(20000);
+            assertThat(client.ask(question)).isEqualTo("E:57P01 closed");
+        }
+    }
+
+    @Test
+    void aLaterTypeWhoseNumberIsTakenGetsAnother() {
+        next.execute("CREATE TYPE size AS ENUM ('small')");
+        cutOver(Map.of((long) numberOf(next, "mood"), (long) numberOf(next, "size")));
+        try (RawClient client = client()) {
+            client.ask("SELECT NULL::size");
+            int shown = client.firstColumnType;
+
+            assertThat(shown).isNotIn(numberOf(next, "size"), numberOf(next, "mood"));
+            assertThat(client.ask("SELECT oid FROM pg_type WHERE typname = 'size'"))
+                    .contains("D:" + shown);
+            assertThat(client.ask("SELECT enumlabel FROM pg_enum WHERE enumtypid = " + shown))
+                    .contains("D:small");
+        }
+    }
+
+    @Test
+    void aPreparedQuestionIsPutInEachStoresNumbers() {
+        String question = "SELECT typname FROM pg_type WHERE oid = " + numberOf(store, "mood");
+        try (RawClient client = client()) {
+            client.send(parse("bound", question).andThen(SYNC)).read();
+            client.ask("PREPARE named AS " + question);
+            cutOver();
+
+            assertThat(client.send(bindAndRun("bound").andThen(SYNC)).read()).contains("D:mood");
+            assertThat(client.ask("EXECUTE named")).contains("D:mood");
+        }
+    }
+
+    @Test
+    void aNumberMayBeDeclaredAsASmallint() {
+        cutOver(Map.of((long) numberOf(next, "mood"), 16384L));
+        Consumer<ByteBuf> question = out ->
+                Frontend.parse(out, "", "SELECT typname, pg_typeof($1) FROM pg_type WHERE oid = $1", List.of(21));
+        try (RawClient client = client()) {
+            assertThat(client.send(question.andThen(bindAndRun("", new byte[] {0x40, 0}))
+                                    .andThen(SYNC))
+                            .read())
+                    .contains("D:mood");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"m FROM moods m", "ARRAY[m] FROM moods m", "array_fill('glad'::mood, ARRAY[100000])"})
+    void aLaterSessionsBinaryValuesHaveTheFirstNumbersWhateverTheirSize(String value) {
+        Consumer<ByteBuf> read = RawClient.run("SELECT " + value).andThen(SYNC);
+        byte[] before;
+        try (RawClient first = client()) {
+            first.send(read).read();
+            before = first.firstValue;
+        }
+        cutOver();
+        try (RawClient later = client()) {
+            later.send(read).read();
+            assertThat(later.firstValue).isEqualTo(before);
+
+            later.ask("BEGIN; DECLARE rows CURSOR FOR SELECT " + value);
+            later.firstValue = null;
+            later.send(RawClient.run("FETCH rows").andThen(SYNC)).read();
+            assertThat(later.firstValue).isEqualTo(before);
+        }
+    }
+
+    @Test
+    void whatTheApplicationStoresIsLeftAlone() {
+        int own = numberOf(next, "mood");
+        byte[] likeAnArray = ByteBuffer.allocate(12).putInt(8, own).array();
+        next.execute("CREATE TABLE kept AS SELECT " + own + "::oid AS n");
+        cutOver();
+        try (RawClient client = client()) {
+            assertThat(client.ask("SELECT n, pg_typeof(n) FROM kept")).contains("D:" + own);
+            assertThat(client.ask("SELECT max(n) FROM kept")).contains("D:" + own);
+            client.send(parse("", "SELECT ROW($1::bytea)")
+                            .andThen(bindAndRun("", likeAnArray))
+                            .andThen(SYNC))
+                    .read();
+            assertThat(client.firstValue).endsWith(likeAnArray);
+        }
+    }
+
+    @Test
+    void aDumpsTransactionGetsTheStoresOwn() {
+        String question = "SELECT oid FROM pg_type WHERE typname = 'mood'";
+        cutOver();
+        try (RawClient client = client()) {
+            client.ask("BEGIN");
+            client.ask("SELECT x.tableoid, x.oid, x.extname, x.extversion FROM pg_extension x");
+            assertThat(client.ask(question)).contains("D:" + numberOf(next, "mood"));
+
+            client.ask("COMMIT");
+            assertThat(client.ask(question)).contains("D:" + numberOf(store, "mood"));
+        }
+    }
+
+    @Test
+    void aSessionEndsIfItsNumbersHaveNotBeenTakenAlong() {
+        try (RawClient client = client()) {
+            client.ask("TABLE moods");
+            cutOver(Map.of());
+
+            assertThat(client.ask("TABLE moods")).isEqualTo("E:57P01 closed");
+        }
+    }
+
+    private static int numberOf(StandInStore in, String type) {
+        return Integer.parseInt(in.texts("SELECT '" + type + "'::regtype::oid").getFirst());
+    }
+
+    /** An oid[] in binary form. */
+    private static byte[] arrayOf(int number) {
+        ByteBuffer array = ByteBuffer.allocate(28);
+        array.asIntBuffer().put(new int[] {1, 0, 26, 1, 1, Integer.BYTES, number});
+        return array.array();
     }
 }
