@@ -332,7 +332,7 @@ components:
       type: object
       oneOf:
         - required: [verb, migration]
-          properties: {verb: {enum: [pause, resume, verify, approve, contract, leave_old_store]}, migration: {type: string}}
+          properties: {verb: {enum: [pause, resume, accept_disks, verify, approve, contract, leave_old_store]}, migration: {type: string}}
         - required: [verb, migration]
           properties:
             verb: {enum: [throttle]}

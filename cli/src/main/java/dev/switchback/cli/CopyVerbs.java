@@ -108,9 +108,15 @@ final class CopyVerbs {
 
     @CommandLine.Command(name = "resume", description = "Go on after a pause.")
     static final class Resume extends MigrationVerb.Named {
+        @Option(
+                names = "--accept-disks",
+                description =
+                        "Instead, state for the record that a move is to go on with its restored stores as they are.")
+        private boolean acceptDisks;
+
         @Override
         Command command() {
-            return new Command.Resume(name);
+            return acceptDisks ? new Command.AcceptDisks(name) : new Command.Resume(name);
         }
 
         @Override

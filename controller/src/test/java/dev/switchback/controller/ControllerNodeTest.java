@@ -158,6 +158,18 @@ class ControllerNodeTest {
     }
 
     @Test
+    void aCutoverIsRefusedWhileNoAgentCouldCarryItOut() {
+        try (var _ = new ObedientAgent("agent-0", trio)) {
+            adopt();
+            run(START);
+            reach(Phase.VERIFIED);
+        }
+        eventually(this::cluster, cluster -> cluster.agents().stream().noneMatch(ClusterStatus.AgentStatus::live));
+
+        assertThat(refusal(new Command.Cutover("split", 100))).containsExactly("silent");
+    }
+
+    @Test
     void anAgentCanTellARepeatOfACommandFromAnotherWhicheverControllerAsks() {
         try (ObedientAgent agent = new ObedientAgent("agent-0", trio)) {
             adopt();

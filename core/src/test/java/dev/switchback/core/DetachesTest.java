@@ -435,29 +435,11 @@ class DetachesTest {
     }
 
     @Test
-    void aDiskFromBeforeTheDetachIsGivenWhatTheNewStoreHasAndTheLossSinceIsTold() {
+    void aDiskFromBeforeTheDetachWaitsForTheOperatorAndIsThenGivenWhatTheNewStoreHas() {
         MoveScenario move = MoveScenario.cutOver();
         ModelLink link = move.links().getFirst();
         Epoch saved = link.epoch;
         move.run(DETACH).settle();
-        link.epoch = saved;
-
-        move.restart(link.old).report();
-        assertThat(move.rules.refusal(REMOVE)).containsExactly("old_store_restarted");
-        MigrationStatus status = move.settle().status();
-
-        assertThat(link.inStepAt.isAfter(saved)).isTrue();
-        assertThat(status.phase()).isEqualTo(Phase.DETACHED);
-        assertThat(status.notes().getLast()).contains("the writes since the detach had one copy");
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void butItWaitsForTheOperatorUnlessAnAgentSawThatNothingWasWrittenSince(boolean watched) {
-        MoveScenario move = MoveScenario.cutOver();
-        ModelLink link = move.links().getFirst();
-        Epoch saved = link.epoch;
-        move.run(DETACH).settle().links().forEach(each -> each.lastWrittenAlone = watched ? each.epoch : null);
         link.epoch = saved;
 
         MigrationStatus status = move.restart(link.old).settle().status();
@@ -465,8 +447,11 @@ class DetachesTest {
         assertThat(link.epoch).isEqualTo(saved);
         assertThat(status.busy()).isFalse();
         assertThat(status.blockers().getFirst().toString()).contains("from before the detach", "start FILE");
-        assertThat(move.run(START).settle().status().phase()).isEqualTo(Phase.VERIFIED);
-        assertThat(move.rules.actions()).contains("writes_may_be_lost");
+        assertThat(move.rules.refusal(REMOVE)).containsExactly("old_store_restarted");
+        status = move.run(START).settle().status();
+        assertThat(link.inStepAt.isAfter(saved)).isTrue();
+        assertThat(status.phase()).isEqualTo(Phase.VERIFIED);
+        assertThat(status.notes().getLast()).contains("the writes since the detach had one copy");
     }
 
     @Test
@@ -499,7 +484,7 @@ class DetachesTest {
         assertThat(link.epoch).isEqualTo(early);
         assertThat(status.busy()).isFalse();
         assertThat(status.next()).isNull();
-        assertThat(status.blockers().getFirst().message()).contains("from before the detach");
+        assertThat(status.blockers().getFirst().message()).contains("the copy is not whole");
         link.epoch = late;
         assertThat(move.restart(link.old)
                         .settle()
@@ -552,8 +537,7 @@ class DetachesTest {
         ModelLink first = move.links().getFirst();
         ModelLink last = move.links().getLast();
         Epoch early = last.epoch;
-        move.run(DETACH).settle();
-        first.epoch = early;
+        move.kill(first.old).run(DETACH).settle();
         move.restart(first.old).settle();
         assertThat(move.rules.actions()).contains("detach_lifted");
 
@@ -569,7 +553,7 @@ class DetachesTest {
         MoveScenario move = withTheNewStoreDead();
         ModelLink link = move.links().getFirst();
         Epoch early = link.epoch;
-        move.run(DETACH).settle().links().forEach(each -> each.lastWrittenAlone = each.epoch);
+        move.run(DETACH).settle();
         move.run(START).settle().run(DETACH).settle();
         link.epoch = early;
         move.links().get(1).epoch = early;

@@ -14,7 +14,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchback.core.decision.Input;
 import dev.switchback.core.decision.Outcome;
 import dev.switchback.core.query.Progress;
+import dev.switchback.core.rules.Rules;
 import dev.switchback.core.status.Details;
+import dev.switchback.core.status.Outages;
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.operator.Basis;
 import dev.switchback.protocol.operator.Command;
@@ -116,6 +119,26 @@ class DetailsTest {
         assertThat(codes(detail(scenario, SPLIT).gates().getFirst().blockers()))
                 .startsWith("silent")
                 .contains("intent_unreported");
+    }
+
+    @Test
+    void anOutageThatShutsAGateRefusesItsCommandToo() {
+        Scenario scenario = heard(Scenario.verified());
+        scenario.input(new Input.EnrolAgent("a", "http://a", List.of()));
+        scenario.heard.clear();
+        List<Blocker> outages = Outages.against(CUTOVER, scenario.state, scenario.progress());
+        Input command = new Input.OperateUnseen(new Input.Operate(scenario.request(CUTOVER), null), List.of(), outages);
+
+        assertThat(Rules.decide(scenario.state, command, scenario.now).outcome())
+                .isInstanceOfSatisfying(
+                        Outcome.Refused.class,
+                        refused -> assertThat(refused.problem().blockers())
+                                .isEqualTo(detail(scenario, SPLIT)
+                                        .gates()
+                                        .getFirst()
+                                        .blockers()));
+        assertThat(Outages.against(ROLLBACK, scenario.state, scenario.progress()))
+                .isEmpty();
     }
 
     @Test

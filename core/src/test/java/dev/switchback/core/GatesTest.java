@@ -41,7 +41,7 @@ class GatesTest {
 
         assertThat(scenario.settle().problem(CUTOVER).blockers())
                 .containsExactly(new Blocker(
-                        "misfits", "main-0, main-2: 1 record does not fit", List.of("42", "44"), "repair it"));
+                        "misfits", "main-0, main-2: 2 records cannot be held", List.of("42", "44"), "repair it"));
     }
 
     @Test

@@ -6,6 +6,7 @@ import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.orders.LinkMark;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.MirrorFacts;
 import dev.switchback.protocol.orders.MoveFacts;
@@ -21,9 +22,14 @@ final class ModelLink {
     final ModelServer old;
     final ModelServer target;
     Epoch epoch = Epoch.NONE;
-    Epoch lastWrittenAlone = Epoch.NONE;
+    /** The last mark that its agent has set, and the later of those on its disks. */
+    LinkMark marked;
+
+    LinkMark onDisks;
+    String oldFingerprint = "";
     List<Route> routes;
     List<Blocker> cutoverBlockers = List.of();
+    List<Blocker> leftBehind = List.of();
     List<String> endingKeys = List.of();
 
     /** The slices of the latest intent are open. */
@@ -127,7 +133,17 @@ final class ModelLink {
                                     List.of(),
                                     cutoverBlockers,
                                     endingKeys),
-                    new MoveFacts(alone, false, writers, suspended, blank, oldRestarted ? epoch : null, false));
+                    new MoveFacts(
+                            alone,
+                            false,
+                            writers,
+                            suspended,
+                            blank,
+                            oldRestarted ? epoch : null,
+                            false,
+                            isAdmitted(migration) ? null : onDisks,
+                            verified ? null : oldFingerprint,
+                            leftBehind));
         }
         Blocker waiting = reaches(migration)
                 ? null
@@ -144,7 +160,14 @@ final class ModelLink {
                 old.up && !target.up && (oldRestarted || migration.stage() != MigrationOrders.Stage.DETACHED)
                         ? epoch
                         : null,
-                lastWrittenAlone);
+                marked);
+    }
+
+    /** Takes writes, and marks them in both stores. */
+    LinkMark write() {
+        long places = onDisks == null ? 1 : onDisks.inOld() + 1;
+        marked = onDisks = new LinkMark(inStepAt, places, 0);
+        return marked;
     }
 
     /** Whether the new store has yet to catch up from a detach. */

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 
 /** A store with its agent, as far as the controller can tell. */
 final class ModelShard {
-    static final Blocker MISFIT = new Blocker("misfits", "1 record does not fit", List.of("42"), "repair it");
+    static final Blocker MISFIT = new Blocker("misfits", "1 record cannot be held", List.of("42"), "repair it");
 
     final int number;
     int boot;

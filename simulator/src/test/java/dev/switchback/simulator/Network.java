@@ -88,7 +88,6 @@ final class Network {
             "linksWithEntries",
             "read",
             "probe",
-            "lastWrittenAlone",
             "mirrorEpochs",
             "unfinished",
             "build");

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides on the records whose versions cannot say which store is right, while both are reconciling at one epoch. The store that
@@ -25,6 +26,23 @@ record Arbiter(Ends ends, Epoch epoch) {
     void requireOneAmendment() {
         if (ends.old().amendment() != ends.next().amendment()) {
             throw StoreException.notReady(Ends.BETWEEN_AMENDMENTS);
+        }
+    }
+
+    /** Two acknowledged writes claim one record, and only an operator can say whether the link may serve with one of them. */
+    void requireDisplacedAccepted(@Nullable Epoch acceptedThrough) {
+        if (ends.old()
+                .side()
+                .journal()
+                .disputes()
+                .hasDisplacedAfter(Objects.requireNonNullElse(acceptedThrough, Epoch.NONE))) {
+            throw new StoreException(
+                    StoreException.Kind.FAILED,
+                    "old_disk",
+                    "direct SQL on the restored disk of " + ends.old().name()
+                            + " wrote records that had later writes, so the link stays closed; read what gave way, as displaced_writes says,"
+                            + " and to go on without it run: switchback resume --accept-disks NAME",
+                    null);
         }
     }
 

@@ -1,13 +1,14 @@
 package dev.switchback.agent.move;
 
 import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.orders.LinkMark;
 import dev.switchback.stores.api.Journal;
 import dev.switchback.stores.api.Standing;
 import java.time.Duration;
-import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps moving a link's marks up to the ends of its journals, so that a readmit has little to compare. */
+/** Keeps moving a link's marks up to the ends of its journals, so that a readmit has little to compare, and the controllers know how far it has come. */
 final class LinkMarks {
     private static final Duration BETWEEN = Duration.ofSeconds(1);
     private static final Duration BETWEEN_AT_REST = Duration.ofSeconds(15);
@@ -15,7 +16,7 @@ final class LinkMarks {
     private static final long LEAST_KEPT = 100_000;
 
     private final Ends ends;
-    private List<Long> marked = List.of();
+    private volatile @Nullable LinkMark marked;
     private long dueNanos = System.nanoTime();
     private @Nullable Epoch restingAt;
 
@@ -32,6 +33,23 @@ final class LinkMarks {
         }
     }
 
+    /** The last one that this has set in both stores. */
+    @Nullable
+    LinkMark last() {
+        return marked;
+    }
+
+    /** The later of the last marks that the two disks have. The end of a readmit counts as its first. */
+    LinkMark onDisks(Standing ofOld, Standing ofNew) {
+        Stream<LinkMark> ended = Stream.of(ofOld, ofNew)
+                .filter(standing -> !standing.reconciling())
+                .map(standing -> new LinkMark(standing.readmit(), 0, 0));
+        Stream<LinkMark> set = ends.both().stream()
+                .flatMap(end -> end.side().journal().past().marks().stream())
+                .map(mark -> new LinkMark(mark.readmit(), mark.inOld(), mark.inNew()));
+        return Stream.concat(ended, set).reduce(LinkMark.NONE, (one, other) -> one.reaches(other) ? one : other);
+    }
+
     /** False if the stores are not in step. */
     boolean mark() {
         Epoch readmit = ends.next().fences().read().map(Standing::readmit).orElse(null);
@@ -45,7 +63,7 @@ final class LinkMarks {
         if (inOld == null || inNew == null) {
             return false;
         }
-        List<Long> mark = List.of(readmit.value(), inOld, inNew);
+        LinkMark mark = new LinkMark(readmit, inOld, inNew);
         // The old store's journal may name a write that the new one has yet to commit, and would lose in a restart.
         // The old store first, so that only a disk from before the new store's copy lacks a mark as late as its first.
         if (!mark.equals(marked)

@@ -216,6 +216,8 @@ final class LinkSteps {
             Reconciler reconciler = new Reconciler(ends, epoch);
             reconciler.dropAbandoned(detach);
             reconciler.settleUnfenced(orders.routes());
+            new Arbiter(ends, epoch)
+                    .requireDisplacedAccepted(LinkWork.move(dataset).acceptedThrough());
             ends.drain(old);
             if (!contracting) {
                 reconciler.takeBackRiders(detach);

@@ -8,6 +8,7 @@ import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.orders.AgentReport;
 import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.orders.LinkMark;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.MirrorFacts;
 import dev.switchback.protocol.orders.MoveFacts;
@@ -61,7 +62,6 @@ public final class LinkWork implements ShardOrLink {
     private volatile boolean maySweepAlone;
     private volatile boolean outdatedAlone;
     private final boolean detached;
-    private final DetachWitness witness;
     private final DetachedStore detachedStore;
     private final IntFunction<Fences> oldFencesOfLink;
     private volatile boolean sequencesGathered;
@@ -95,7 +95,6 @@ public final class LinkWork implements ShardOrLink {
         this.post = lookout.post(ends.link(), ends.old().side().outbox()::linksWithEntries, () -> {
             var _ = ends.courier().tend(AgentReport.INTERVAL);
         });
-        this.witness = new DetachWitness(() -> ends.old().fences().lastWrittenAlone(), System::nanoTime);
         this.detachedStore = new DetachedStore(
                 () -> ends.next().fences().read().map(Standing::highestEpoch).orElse(Epoch.NONE));
         this.detached = stage(orders) == MigrationOrders.Stage.DETACHED;
@@ -245,8 +244,8 @@ public final class LinkWork implements ShardOrLink {
 
     private List<Blocker> cutoverBlockers(SideLook old, SideLook next, Standing ofOld) {
         List<Blocker> blockers = new ArrayList<>(old.scriptsUnknownTo(next));
-        blockers.addAll(old.environment().differencesIn(next.environment()));
         if (ofOld.fences().stream().anyMatch(Standing.Fence::authority)) {
+            blockers.addAll(old.environment().differencesIn(next.environment()));
             blockers.addAll(ends.next().side().obstaclesToCutover());
         }
         return List.copyOf(blockers);
@@ -294,7 +293,12 @@ public final class LinkWork implements ShardOrLink {
                         ofOld.suspended(),
                         ofNew.readmit().equals(Epoch.NONE),
                         ofOld.valid() ? null : ofOld.highestEpoch(),
-                        ofNew.readmit().isAfter(Epoch.NONE) && !ofNew.reconciling()));
+                        ofNew.readmit().isAfter(Epoch.NONE) && !ofNew.reconciling(),
+                        ofOld.valid() && ofNew.valid() ? null : marks.onDisks(ofOld, ofNew),
+                        progress.copied() ? null : old.fingerprintAlone(),
+                        ofNew.fences().stream().anyMatch(Standing.Fence::authority)
+                                ? old.environment().leftBehindIn(next.environment())
+                                : List.of()));
         return Optional.of(new Look(
                 old.number(),
                 facts,
@@ -400,7 +404,6 @@ public final class LinkWork implements ShardOrLink {
             ends.resolver().keepRunning();
         }
         if (detached) {
-            witness.glance();
             if (facts != null
                     && facts.routes().stream().allMatch(route -> route.epoch().isAfter(Epoch.NONE))) {
                 refreshes.recomputeIfDue();
@@ -504,8 +507,8 @@ public final class LinkWork implements ShardOrLink {
     }
 
     @Override
-    public @Nullable Epoch lastWrittenAlone() {
-        return witness.lastWrittenAlone();
+    public @Nullable LinkMark lastMark() {
+        return marks.last();
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.switchback.agent.worker;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.orders.LinkMark;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.Look;
 import dev.switchback.stores.api.Mirror;
@@ -78,8 +79,8 @@ public interface ShardOrLink extends Sessions {
         return 0;
     }
 
-    /** As {@link dev.switchback.protocol.orders.ShardReport#lastWrittenAlone}. */
-    default @Nullable Epoch lastWrittenAlone() {
+    /** As {@link dev.switchback.protocol.orders.ShardReport#mark}. */
+    default @Nullable LinkMark lastMark() {
         return null;
     }
 }

@@ -209,7 +209,7 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
                 progress,
                 seen.oldBoot(),
                 seen.oldEpoch(),
-                shard.lastWrittenAlone()));
+                shard.lastMark()));
     }
 
     /** A rollback is done before the names are back, so this tells of them for as long as they are not. */

@@ -5,6 +5,7 @@ import dev.switchback.controller.observe.Observer;
 import dev.switchback.core.decision.Input;
 import dev.switchback.core.decision.Outcome;
 import dev.switchback.core.gates.PortGate;
+import dev.switchback.core.gates.RollbackGate;
 import dev.switchback.core.migration.Detaches;
 import dev.switchback.core.migration.MoveDrafts;
 import dev.switchback.core.migration.PlanDrafts;
@@ -121,9 +122,7 @@ public final class OperatorApi {
     /** These gates must see what was done to the stores before the command came. */
     private @Nullable String gatedMigration(Command command) {
         return switch (command) {
-            case Command.Rollback rollback
-            when (rollback.all() || rollback.detach()) && needsOldServers(rollback.migration(), command) ->
-                rollback.migration();
+            case Command.Rollback rollback when isGated(rollback) -> rollback.migration();
             case Command.Start start
             when needsOldServers(start.plan().migration(), command) ->
                 start.plan().migration();
@@ -133,6 +132,13 @@ public final class OperatorApi {
             case Command.Contract contract -> contract.migration();
             default -> null;
         };
+    }
+
+    private boolean isGated(Command.Rollback rollback) {
+        return quorum.read(null)
+                .migrating(rollback.migration())
+                .filter(dataset -> Detaches.needsOldServers(dataset, rollback) || RollbackGate.asks(dataset, rollback))
+                .isPresent();
     }
 
     private boolean needsOldServers(String migration, Command command) {

@@ -8,6 +8,7 @@ import dev.switchback.core.cluster.Addresses;
 import dev.switchback.core.cluster.Takeovers;
 import dev.switchback.core.decision.Decision;
 import dev.switchback.core.decision.Input;
+import dev.switchback.core.gates.Gates;
 import dev.switchback.core.migration.Detaches;
 import dev.switchback.core.migration.MoveSuspensions;
 import dev.switchback.core.rules.Rules;
@@ -15,6 +16,7 @@ import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.Event;
 import dev.switchback.core.state.Index;
 import dev.switchback.core.state.State;
+import dev.switchback.core.status.Outages;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.operator.Command;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -95,6 +97,9 @@ public final class Sequencer {
             if (index.isPresent()) {
                 input = inbox.afterLooks(index.get(), input);
             }
+            if (proposal.input() instanceof Input.Operate operate) {
+                input = withOutages(operate, input);
+            }
             Pending pending = new Pending(input, new CompletableFuture<>());
             if (!waiting.offer(pending)) {
                 throw new ProblemException(503, "overloaded", "the leader has " + MAX_WAITING + " requests waiting");
@@ -106,6 +111,21 @@ public final class Sequencer {
             throw new ProblemException(504, "outcome_unknown", "the controller is stopping");
         } catch (ExecutionException failure) {
             throw failure.getCause() instanceof ProblemException problem ? problem : new IllegalStateException(failure);
+        }
+    }
+
+    private Input withOutages(Input.Operate operate, Input looked) throws InterruptedException {
+        Command command = operate.request().command();
+        if (looked instanceof Input.OperateUnseen
+                || Outages.against(command, replica.state(), inbox).isEmpty()) {
+            return looked;
+        }
+        try {
+            // A report that is only late must not refuse a step.
+            inbox.awaitPassing(() -> Gates.require(Outages.against(command, replica.state(), inbox)));
+            return looked;
+        } catch (ProblemException lasting) {
+            return new Input.OperateUnseen(operate, List.of(), lasting.problem().blockers());
         }
     }
 

@@ -2,6 +2,7 @@ package dev.switchback.core.decision;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.switchback.core.state.Announced;
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.operator.CommandRequest;
@@ -37,9 +38,14 @@ public sealed interface Input {
 
     /**
      * A contract since whose arrival these shards of its dataset have not been looked at, or a command that
-     * {@code Detaches.needsOldServers} for which these links' old servers did not answer. Only the leader makes one.
+     * {@code Detaches.needsOldServers} for which these links' old servers did not answer, or a step forward during these
+     * outages. Only the leader makes one.
      */
-    record OperateUnseen(Operate operate, List<Integer> shards) implements Input {}
+    record OperateUnseen(Operate operate, List<Integer> shards, List<Blocker> outages) implements Input {
+        public OperateUnseen(Operate operate, List<Integer> shards) {
+            this(operate, shards, List.of());
+        }
+    }
 
     /** Asks what must be inspected to preview this plan. */
     record Preview(Plan plan, @Nullable StoreSpec store) implements Input {}

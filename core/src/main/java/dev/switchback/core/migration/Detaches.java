@@ -5,6 +5,7 @@ import dev.switchback.core.decision.Draft;
 import dev.switchback.core.decision.Input;
 import dev.switchback.core.decision.Outcome;
 import dev.switchback.core.gates.Gates;
+import dev.switchback.core.query.DiskDoubt;
 import dev.switchback.core.query.Links;
 import dev.switchback.core.query.Next;
 import dev.switchback.core.query.Progress;
@@ -118,6 +119,9 @@ public final class Detaches {
         if (givesUpTheNewStore(dataset, command)) {
             Gates.require(oldServerAway(dataset, unreachable));
         }
+        if (!doubts.isEmpty()) {
+            DoubtfulDisks.forgetAttained(draft, dataset, link -> Links.isHeld(dataset, link));
+        }
         Migration.Detach.Then then = !command.all()
                 ? Migration.Detach.Then.STAY
                 : command.detach() ? Migration.Detach.Then.ABANDON : Migration.Detach.Then.CLEAR;
@@ -179,10 +183,10 @@ public final class Detaches {
                 link -> List.of(Blocker.of(
                         "old_store_restarted",
                         Links.hasLostDetach(dataset, link)
-                                        || Links.predatesLayout(dataset, link)
-                                        || Links.lacksDetachedWrites(dataset, link)
-                                ? "the old server is back on a disk from before the detach, and lacks what was written since that was saved"
-                                : "the old server has restarted since it was last compared with the new one, so its disk may be old",
+                                ? DiskDoubt.BEFORE_THE_DETACH.inWords()
+                                : DiskDoubt.about(dataset, link)
+                                        .map(DiskDoubt::inWords)
+                                        .orElse(DiskDoubt.RESTARTED),
                         wayPastTheGate(dataset))));
     }
 
@@ -191,23 +195,24 @@ public final class Detaches {
         String state = "if store " + dataset.store().name() + " lost nothing, run: "
                 + Next.detachWithStatement(dataset.running().name());
         if (dataset.shards().stream()
-                .anyMatch(link -> Links.hasGoneBack(dataset, link) || Links.lacksDetachedWrites(dataset, link))) {
+                .anyMatch(
+                        link -> Links.hasGoneBack(dataset, link) || DiskDoubt.BEFORE_THE_DETACH.holds(dataset, link))) {
             return "restore its latest backup from after the detach; or, to give up the writes since the detach and get the earlier ones from store "
                     + dataset.running().plan().store() + ", run: switchback start FILE; or, " + state;
         }
         if (dataset.running().detach() != null) {
-            return "upgrade the agents, and it is readmitted; or, " + state;
+            return "wait for the readmit; or, " + state;
         }
         if (dataset.shards().stream().anyMatch(dataset::lostSchema)) {
             return "restore a backup of the old server and wait for the readmit; or, " + state;
         }
-        if (dataset.shards().stream().anyMatch(link -> Links.predatesLayout(dataset, link))) {
-            return "restore a backup from after the detach, since store "
-                    + dataset.running().plan().store()
-                    + " has been emptied and its new copy is not whole; or, to go on without what this disk lacks, run: "
-                    + Next.detachWithStatement(dataset.running().name());
+        if (dataset.shards().stream()
+                .anyMatch(link ->
+                        DiskDoubt.BEFORE_THE_COPY.holds(dataset, link) || DiskDoubt.BOTH_BEHIND.holds(dataset, link))) {
+            return "restore a later backup, and the link opens; or, to go on with what these disks have and give up the rest, run: "
+                    + Next.acceptDisks(dataset.running().name());
         }
-        if (dataset.shards().stream().anyMatch(link -> Links.hasBlankNewStore(dataset, link))) {
+        if (dataset.shards().stream().anyMatch(link -> DiskDoubt.NEW_STORE_BLANK.holds(dataset, link))) {
             return "the new store is empty, so give it back its disk and wait for the readmit; or, " + state;
         }
         boolean newIsLost = dataset.shards().stream()

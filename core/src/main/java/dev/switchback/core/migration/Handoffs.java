@@ -4,6 +4,7 @@ import dev.switchback.core.decision.Draft;
 import dev.switchback.core.decision.Outcome;
 import dev.switchback.core.gates.Gates;
 import dev.switchback.core.gates.PortGate;
+import dev.switchback.core.gates.RollbackGate;
 import dev.switchback.core.query.Checks;
 import dev.switchback.core.query.Links;
 import dev.switchback.core.state.Dataset;
@@ -95,6 +96,9 @@ public final class Handoffs {
                     "not_a_move",
                     name + " keeps both layouts in one store, so there is none to detach",
                     "run: switchback rollback " + name);
+        }
+        if (RollbackGate.asks(dataset, command)) {
+            Gates.require(RollbackGate.blockers(dataset));
         }
         // The tables in another store are never open to plain SQL before contract.
         boolean closing = command.closeNewTables() && !orders.closeNewTables() && !dataset.moving();

@@ -73,10 +73,7 @@ final class Looks {
         boolean filled = now.newIsReconciled()
                 || facts.mirror().copied()
                 || (isOpenAt(link.intent(), facts) && !now.suspended());
-        return ordered && !filled
-                ? facts.with(new MoveFacts(
-                        now.alone(), now.leftovers(), now.writers(), now.suspended(), true, now.oldDiskAt(), false))
-                : facts;
+        return ordered && !filled ? facts.with(now.withNewStoreBlank()) : facts;
     }
 
     /** The latest run of the old server takes the trusted one's place, also in the facts, so that its looks follow on from them. */

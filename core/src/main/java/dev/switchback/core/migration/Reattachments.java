@@ -5,6 +5,7 @@ import dev.switchback.core.decision.Findings;
 import dev.switchback.core.decision.Outcome;
 import dev.switchback.core.gates.Gates;
 import dev.switchback.core.gates.Subject;
+import dev.switchback.core.query.DiskDoubt;
 import dev.switchback.core.query.Links;
 import dev.switchback.core.query.ShardBlockers;
 import dev.switchback.core.state.Dataset;
@@ -16,8 +17,6 @@ import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.orders.Inspection;
 import dev.switchback.protocol.orders.MigrationOrders;
-import dev.switchback.protocol.orders.ShardFacts;
-import dev.switchback.protocol.orders.ShardReport;
 import dev.switchback.protocol.spec.DirectSql;
 import java.util.List;
 import java.util.Objects;
@@ -39,7 +38,7 @@ final class Reattachments {
     static boolean isAwaited(Dataset dataset) {
         return dataset.isIn(MigrationOrders.Stage.DETACHED)
                 || dataset.running().detachAgain() != null
-                || dataset.shards().stream().anyMatch(link -> Links.lacksDetachedWrites(dataset, link));
+                || dataset.shards().stream().anyMatch(link -> DiskDoubt.BEFORE_THE_DETACH.holds(dataset, link));
     }
 
     static Outcome start(
@@ -67,7 +66,7 @@ final class Reattachments {
     }
 
     private static void giveUpDetachedWrites(Draft draft, Dataset dataset) {
-        Predicate<ShardRecord> lacking = link -> Links.lacksDetachedWrites(dataset, link);
+        Predicate<ShardRecord> lacking = link -> DiskDoubt.BEFORE_THE_DETACH.holds(dataset, link);
         if (dataset.shards().stream().anyMatch(lacking)) {
             noteLoss(draft, dataset, dataset.epoch(), lacking, FROM_BEFORE_THE_DETACH);
             stopGuarding(draft, dataset, lacking);
@@ -86,7 +85,7 @@ final class Reattachments {
     }
 
     /** Lifts a detach that some old server may not apply, and makes it again once each has been given what it lacks. */
-    static void advance(Draft draft, Dataset dataset, List<ShardReport> reports) {
+    static void advance(Draft draft, Dataset dataset) {
         if (!dataset.moving() || dataset.logIsBehind()) {
             return;
         }
@@ -94,7 +93,11 @@ final class Reattachments {
         Migration.Detach detach = migration.detach();
         Migration.Detach.Then again = migration.detachAgain();
         List<String> held = dataset.namesOf(link -> Links.isHeld(dataset, link));
-        if (detach != null && !held.isEmpty() && !mayLackWritesSince(detach, dataset, reports)) {
+        // One that has gone back behind the detach may lack writes that had one copy, so it waits for a later disk or
+        // for start.
+        if (detach != null
+                && !held.isEmpty()
+                && dataset.shards().stream().noneMatch(link -> Links.hasGoneBack(dataset, link))) {
             lift(draft, dataset, detach, held);
         } else if (again != null && held.isEmpty()) {
             Epoch epoch = Detaches.begin(draft, dataset, migration.withDrainFirst(true), again);
@@ -109,27 +112,6 @@ final class Reattachments {
         }
     }
 
-    /** Such a server waits for a later disk, or for an operator's {@code start}. An agent's word covers all of a server's links. */
-    private static boolean mayLackWritesSince(Migration.Detach detach, Dataset dataset, List<ShardReport> reports) {
-        List<Integer> unwritten = reports.stream()
-                .filter(report -> report.lastWrittenAlone() != null
-                        && !detach.epoch().isAfter(report.ordersEpoch())
-                        && firstLacked(detach, dataset, report).isAfter(report.lastWrittenAlone()))
-                .map(report -> dataset.slicing().link(report.shard()).from())
-                .toList();
-        return dataset.shards().stream()
-                .filter(link -> Links.hasGoneBack(dataset, link))
-                .anyMatch(link -> !unwritten.contains(
-                        dataset.slicing().link(link.number()).from()));
-    }
-
-    /** The new store may never have caught up from the detach before this one. */
-    private static Epoch firstLacked(Migration.Detach detach, Dataset dataset, ShardReport report) {
-        Epoch earlier = dataset.running().move().detachedAt();
-        ShardFacts facts = dataset.shards().get(report.shard()).seen().facts();
-        return earlier != null && (facts == null || earlier.isAfter(facts.epoch())) ? earlier : detach.epoch();
-    }
-
     private static void lift(Draft draft, Dataset dataset, Migration.Detach detach, List<String> held) {
         Migration migration = dataset.running();
         Epoch epoch = attach(draft, dataset, migration, detach.then());
@@ -140,7 +122,6 @@ final class Reattachments {
                 epoch,
                 ShardBlockers.names(held) + ": the old server may lack writes that store "
                         + migration.plan().store() + " has, and is readmitted first");
-        noteEarlierDisks(draft, dataset, epoch);
         if (MoveSuspensions.hasHadOneCopy(draft.state(), dataset)) {
             noteLoss(
                     draft,

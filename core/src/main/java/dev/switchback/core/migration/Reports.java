@@ -40,6 +40,7 @@ public final class Reports {
                 draft.emit(new Event.ShardsSeen(before.name(), changed));
                 MoveSuspensions.notePossibleLoss(draft, before);
             }
+            DoubtfulDisks.noteAttained(draft, before, byDataset.getOrDefault(before.name(), List.of()));
             if (recovering ? !Recovery.reconcile(draft, before.name()) : changed.isEmpty()) {
                 continue;
             }
@@ -53,8 +54,7 @@ public final class Reports {
             }
             Milestones.pass(draft, before);
             Optional.ofNullable(draft.state().datasets().get(before.name()))
-                    .ifPresent(dataset ->
-                            Reattachments.advance(draft, dataset, byDataset.getOrDefault(before.name(), List.of())));
+                    .ifPresent(dataset -> Reattachments.advance(draft, dataset));
             Optional.ofNullable(draft.state().datasets().get(before.name()))
                     .ifPresent(dataset -> EarlierMoves.giveBackIfDue(draft, dataset));
         }

@@ -5,8 +5,6 @@ import dev.switchback.core.state.Intent;
 import dev.switchback.core.state.Migration;
 import dev.switchback.core.state.ShardRecord;
 import dev.switchback.protocol.Blocker;
-import dev.switchback.protocol.Epoch;
-import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.ShardFacts;
 import dev.switchback.protocol.spec.WhenDown;
 import java.util.Objects;
@@ -18,52 +16,9 @@ public final class Links {
 
     private Links() {}
 
-    /**
-     * Whether the link's old server has restarted, and its new store has lost what could show whether that disk is old, or
-     * bring it up to date, or has yet to get it. A readmit would take the disk as it is.
-     */
+    /** Whether a readmit would open the link on disks that may lack what it has reported. */
     public static boolean isUnvouched(Dataset dataset, ShardRecord link) {
-        return hasBlankNewStore(dataset, link) || predatesLayout(dataset, link) || lacksDetachedWrites(dataset, link);
-    }
-
-    /** Whether the old server is back on a disk from before the last detach, and the new store has not caught up since. */
-    public static boolean lacksDetachedWrites(Dataset dataset, ShardRecord link) {
-        ShardFacts facts = link.seen().facts();
-        Epoch onDisk =
-                facts == null || facts.move() == null ? null : facts.move().oldDiskAt();
-        return onDisk != null
-                && dataset.running().linksWithOneCopy().contains(link.number())
-                && Objects.requireNonNull(dataset.running().move().detachedAt()).isAfter(onDisk)
-                && isHeld(dataset, link);
-    }
-
-    /**
-     * Earlier releases emptied a detached store to attach it again, under a layout that is younger than the move's links. Until that
-     * copy is whole it cannot fill a disk from before then.
-     */
-    public static boolean predatesLayout(Dataset dataset, ShardRecord link) {
-        ShardFacts facts = link.seen().facts();
-        Epoch onDisk =
-                facts == null || facts.move() == null ? null : facts.move().oldDiskAt();
-        if (onDisk == null || !dataset.isIn(MigrationOrders.Stage.MIRRORING)) {
-            return false;
-        }
-        Epoch added = new Epoch(dataset.running().layoutId().value());
-        return added.isAfter(dataset.shapedAt())
-                && added.isAfter(onDisk)
-                && isHeld(dataset, link)
-                && !link.mirror(dataset.running().layoutId()).copied();
-    }
-
-    public static boolean hasBlankNewStore(Dataset dataset, ShardRecord link) {
-        ShardFacts facts = link.seen().facts();
-        return dataset.isIn(MigrationOrders.Stage.MIRRORING)
-                && facts != null
-                && facts.move() != null
-                && facts.move().newIsBlank()
-                && link.servers().trustedAt().value()
-                        > dataset.running().layoutId().value()
-                && isHeld(dataset, link);
+        return DiskDoubt.about(dataset, link).isPresent();
     }
 
     /** Whether the link's old server is in a run that may not be opened alone. */

@@ -19,6 +19,10 @@ public record Next(String words, @Nullable Command command, boolean leadsBack) {
         return new Next("resume " + name, new Command.Resume(name), false);
     }
 
+    public static Next acceptDisks(String name) {
+        return new Next("resume --accept-disks " + name, new Command.AcceptDisks(name), false);
+    }
+
     public static Next verify(String name) {
         return new Next("verify " + name, new Command.Verify(name), false);
     }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Merges what several shards say into one blocker for each code, so that 64 shards do not print 64 lines. */
@@ -15,6 +16,8 @@ public final class ShardBlockers {
     private static final int KEYS_SHOWN = 100;
     private static final int SHARDS_SHOWN = 8;
     private static final int MESSAGES_SHOWN = 8;
+
+    private static final Pattern COUNT = Pattern.compile("^(\\d{1,12})((?: or more)?) records?\\b");
 
     private ShardBlockers() {}
 
@@ -49,7 +52,8 @@ public final class ShardBlockers {
                         LinkedHashMap::new,
                         Collectors.mapping(Found::shard, Collectors.toList())));
         List<String> messages = shardsByMessage.entrySet().stream()
-                .map(entry -> names(entry.getValue()) + ": " + entry.getKey())
+                .map(entry -> names(entry.getValue()) + ": "
+                        + summed(entry.getKey(), entry.getValue().size()))
                 .toList();
         List<String> keys = sameCode.stream()
                 .flatMap(found -> found.blocker().keys().stream())
@@ -58,6 +62,13 @@ public final class ShardBlockers {
                 .toList();
         Blocker first = sameCode.getFirst().blocker();
         return new Blocker(first.code(), some(messages, "; ", MESSAGES_SHOWN), keys, first.next());
+    }
+
+    /** Each shard counts its own records. */
+    private static String summed(String message, int shards) {
+        return shards == 1
+                ? message
+                : COUNT.matcher(message).replaceFirst(count -> Long.parseLong(count.group(1)) * shards + "$2 records");
     }
 
     private static String some(List<String> items, String separator, int shown) {

@@ -16,6 +16,7 @@ import dev.switchback.core.gates.PortGate;
 import dev.switchback.core.gates.RecoveryGate;
 import dev.switchback.core.migration.Amendments;
 import dev.switchback.core.migration.Datasets;
+import dev.switchback.core.migration.DoubtfulDisks;
 import dev.switchback.core.migration.IndexStarts;
 import dev.switchback.core.migration.IndexSteps;
 import dev.switchback.core.migration.IndexVerbs;
@@ -51,7 +52,8 @@ final class Commands {
 
     private record Label(String action, String subject) {}
 
-    static Decision decide(State state, Input.Operate operate, List<Integer> unseen, Instant now) {
+    static Decision decide(State state, Input.OperateUnseen input, Instant now) {
+        Input.Operate operate = input.operate();
         CommandRequest request = operate.request();
         Label label = label(request.command());
         Checks.text("a command's id", request.id());
@@ -78,7 +80,10 @@ final class Commands {
             if (request.command() instanceof Command.Approve) {
                 Authors.refuseOwnApproval(state, label.subject(), request.actor());
             }
-            outcome = run(draft, operate, unseen);
+            outcome = run(draft, operate, input.shards());
+            if (outcome instanceof Outcome.Accepted(CommandReply reply) && reply.changed()) {
+                Gates.require(input.outages());
+            }
             if (outcome instanceof Outcome.Accepted && speaksForTheStores(request.command())) {
                 RecoveryGate.refuseIfInDoubt(draft.state(), label.subject());
             }
@@ -140,6 +145,7 @@ final class Commands {
             case Command.Start start -> Migrations.start(draft, start, findings);
             case Command.Pause pause -> verbs.pause(true);
             case Command.Resume resume -> verbs.pause(false);
+            case Command.AcceptDisks accept -> DoubtfulDisks.accept(draft, accept.migration());
             case Command.SetThrottle throttle -> verbs.throttle(throttle);
             case Command.Verify verify -> verbs.verify(null);
             case Command.Repair repair -> verbs.verify(repair.from());
@@ -181,6 +187,7 @@ final class Commands {
             case Command.ReleaseIndex release -> new Label("release_index", release.index());
             case Command.Pause pause -> new Label("pause", pause.migration());
             case Command.Resume resume -> new Label("resume", resume.migration());
+            case Command.AcceptDisks accept -> new Label("accept_disks", accept.migration());
             case Command.SetThrottle throttle -> new Label("throttle", throttle.migration());
             case Command.Verify verify -> new Label("verify", verify.migration());
             case Command.Repair repair -> new Label("repair", repair.migration());

@@ -37,10 +37,10 @@ public final class Rules {
         try {
             switch (input) {
                 case Input.Operate operate -> {
-                    return Commands.decide(state, operate, List.of(), now);
+                    return Commands.decide(state, new Input.OperateUnseen(operate, List.of()), now);
                 }
                 case Input.OperateUnseen unseen -> {
-                    return Commands.decide(state, unseen.operate(), unseen.shards(), now);
+                    return Commands.decide(state, unseen, now);
                 }
                 case Input.Preview preview -> outcome = Migrations.preview(new Draft(state, now), preview);
                 case Input.PreviewIndex preview -> outcome = IndexStarts.preview(new Draft(state, now), preview);

@@ -196,14 +196,20 @@ public record Dataset(
         return withShards(
                 counter,
                 shard -> new ShardRecord(
-                        shard.number(), intents.getOrDefault(shard.number(), shard.intent()), shard.seen()));
+                        shard.number(),
+                        intents.getOrDefault(shard.number(), shard.intent()),
+                        shard.seen(),
+                        shard.attained()));
     }
 
-    Dataset withSightings(Map<Integer, Sighting> sightings) {
+    Dataset with(Event.ShardsSeen news) {
         return withShards(
                 epoch,
                 shard -> new ShardRecord(
-                        shard.number(), shard.intent(), sightings.getOrDefault(shard.number(), shard.seen())));
+                        shard.number(),
+                        shard.intent(),
+                        news.sightings().getOrDefault(shard.number(), shard.seen()),
+                        news.attained().getOrDefault(shard.number(), shard.attained())));
     }
 
     private Dataset withShards(Epoch counter, UnaryOperator<ShardRecord> change) {

@@ -12,6 +12,7 @@ import dev.switchback.protocol.spec.StoreSpec;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One change to the {@link State}. It carries the result of a decision, and never its reasons. */
@@ -32,7 +33,17 @@ public sealed interface Event {
     /** Sets the dataset's counter, and the intents of the shards with these numbers. */
     record IntentsSet(String dataset, Epoch epoch, Map<Integer, Intent> intents) implements Event {}
 
-    record ShardsSeen(String dataset, Map<Integer, Sighting> sightings) implements Event {}
+    /** Release 0.6 knows no {@code attained}, and can replay this without it. */
+    record ShardsSeen(String dataset, Map<Integer, Sighting> sightings, Map<Integer, Attained> attained)
+            implements Event {
+        public ShardsSeen {
+            attained = Objects.requireNonNullElse(attained, Map.of());
+        }
+
+        public ShardsSeen(String dataset, Map<Integer, Sighting> sightings) {
+            this(dataset, sightings, Map.of());
+        }
+    }
 
     /** Every shard has reported every intent up to this epoch. */
     record EpochReported(String dataset, Epoch epoch) implements Event {}

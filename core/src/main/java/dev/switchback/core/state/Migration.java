@@ -168,7 +168,7 @@ public record Migration(
         Epoch detachedAt = Objects.requireNonNull(detach).epoch();
         Migration attached = withNextRound(MigrationOrders.RepairSource.OLD).with(open -> {
             open.stage = MigrationOrders.Stage.MIRRORING;
-            open.move = new MoveOrders(move().store(), move().design(), false, detachedAt);
+            open.move = new MoveOrders(move().store(), move().design(), false, detachedAt, move().acceptedThrough());
         });
         return new Migration(attached.orders, null, null, null, next);
     }
@@ -234,17 +234,26 @@ public record Migration(
     }
 
     public Migration withDrainFirst(boolean drainFirst) {
-        return with(
-                next -> next.move = new MoveOrders(move().store(), move().design(), drainFirst, move().detachedAt()));
+        return with(next -> next.move = new MoveOrders(
+                move().store(), move().design(), drainFirst, move().detachedAt(), move().acceptedThrough()));
     }
 
     public Migration resurveyed(@Nullable Blocker doubt) {
         return with(next -> next.move = new MoveOrders(
-                move().store(), move().design().resurveyed(doubt), move().drainFirst(), move().detachedAt()));
+                move().store(),
+                move().design().resurveyed(doubt),
+                move().drainFirst(),
+                move().detachedAt(),
+                move().acceptedThrough()));
     }
 
     public Migration withStore(StoreSpec store) {
-        return with(next -> next.move = new MoveOrders(store, move().design(), false, move().detachedAt()));
+        return with(next -> next.move =
+                new MoveOrders(store, move().design(), false, move().detachedAt(), move().acceptedThrough()));
+    }
+
+    public Migration withDisksAccepted(Epoch through) {
+        return with(next -> next.move = move().accepting(through));
     }
 
     /** A new round follows, which no earlier approval covers. */

@@ -66,7 +66,7 @@ final class Replay {
             case Event.Adopted adopted -> put(adopted.dataset());
             case Event.StageEntered entered -> put(dataset(entered.dataset()).withStage(entered.stage()));
             case Event.IntentsSet set -> put(dataset(set.dataset()).withIntents(set.epoch(), set.intents()));
-            case Event.ShardsSeen seen -> put(dataset(seen.dataset()).withSightings(seen.sightings()));
+            case Event.ShardsSeen seen -> put(dataset(seen.dataset()).with(seen));
             case Event.EpochReported reported ->
                 put(dataset(reported.dataset()).withReported(new Dataset.Reported(reported.epoch(), at)));
             case Event.MigrationSet set -> {

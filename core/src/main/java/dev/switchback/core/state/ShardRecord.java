@@ -10,7 +10,15 @@ import java.util.List;
 import java.util.Objects;
 
 /** One shard of a dataset: what it should hold, and what it was last seen to hold. */
-public record ShardRecord(int number, Intent intent, Sighting seen) {
+public record ShardRecord(int number, Intent intent, Sighting seen, Attained attained) {
+    public ShardRecord {
+        attained = Objects.requireNonNullElse(attained, Attained.NOTHING);
+    }
+
+    public ShardRecord(int number, Intent intent, Sighting seen) {
+        this(number, intent, seen, Attained.NOTHING);
+    }
+
     /** Whether the store has applied the latest intent, and is open for routed traffic. */
     public boolean reported() {
         ShardFacts facts = seen.facts();

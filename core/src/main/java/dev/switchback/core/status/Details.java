@@ -83,7 +83,7 @@ public final class Details {
         return new MigrationDetail(
                 status,
                 attention(Stream.concat(delays.stream(), status.blockers().stream())),
-                migration.isPresent() ? gates(name, new Advice(state, now).outages(delays)) : List.of(),
+                migration.isPresent() ? gates(name) : List.of(),
                 mapped.map(each -> shards(each, status.phase(), migration.isPresent()))
                         .orElse(List.of()),
                 subject.map(each -> lagging(each.dataset())).orElse(List.of()),
@@ -98,36 +98,30 @@ public final class Details {
         return List.copyOf(byCode.values());
     }
 
-    private List<Gate> gates(String name, List<Blocker> outages) {
+    private List<Gate> gates(String name) {
         return List.of(
-                openOnlyInSight(gate("cutover", new Command.Cutover(name, 100)), outages),
+                gate("cutover", new Command.Cutover(name, 100)),
                 gate("rollback", new Command.Rollback(name, false, false, false, false, false)),
-                openOnlyInSight(gate("approve", new Command.Approve(name)), outages),
-                openOnlyInSight(gate("contract", new Command.Contract(name)), outages));
-    }
-
-    /** An outage comes first even at a gate that is shut anyway, because no wait opens that gate while it lasts. */
-    private static Gate openOnlyInSight(Gate gate, List<Blocker> outages) {
-        if (outages.isEmpty() || gate.verdict() == Verdict.ALREADY_SO) {
-            return gate;
-        }
-        List<Blocker> blockers = new ArrayList<>(outages);
-        Gates.addOtherCodes(blockers, gate.blockers());
-        return new Gate(gate.command(), Verdict.BLOCKED, "", blockers);
+                gate("approve", new Command.Approve(name)),
+                gate("contract", new Command.Contract(name)));
     }
 
     private Gate gate(String verb, Command command) {
-        return switch (new Advice(state, now).dryRun(command)) {
+        List<Blocker> outages = Outages.against(command, state, progress);
+        return switch (new Advice(state, now).dryRun(command, outages)) {
             case Outcome.Accepted(CommandReply reply) ->
                 new Gate(verb, reply.changed() ? Verdict.OPEN : Verdict.ALREADY_SO, reply.message(), List.of());
-            case Outcome.Refused(Problem problem) ->
-                new Gate(
-                        verb,
-                        Verdict.BLOCKED,
-                        "",
+            case Outcome.Refused(Problem problem) -> {
+                // An outage comes first even at a gate that is shut anyway, because no wait opens that gate while it
+                // lasts.
+                List<Blocker> blockers = new ArrayList<>(outages);
+                Gates.addOtherCodes(
+                        blockers,
                         problem.blockers().isEmpty()
                                 ? List.of(Blocker.of(problem.code(), problem.detail(), ""))
                                 : problem.blockers());
+                yield new Gate(verb, Verdict.BLOCKED, "", blockers);
+            }
             default -> throw new IllegalStateException(verb + " needs no inspection");
         };
     }

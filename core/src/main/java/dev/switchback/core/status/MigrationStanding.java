@@ -2,6 +2,7 @@ package dev.switchback.core.status;
 
 import dev.switchback.core.gates.Gates;
 import dev.switchback.core.gates.Ladder;
+import dev.switchback.core.gates.RollbackGate;
 import dev.switchback.core.gates.Subject;
 import dev.switchback.core.migration.Contracts;
 import dev.switchback.core.migration.Detaches;
@@ -135,6 +136,7 @@ public final class MigrationStanding {
         }
         List<String> notes = new ArrayList<>(MoveSuspensions.notes(dataset));
         MoveSuspensions.possibleLoss(state, dataset).ifPresent(notes::add);
+        RollbackGate.blockers(dataset).forEach(difference -> notes.add("a rollback would be refused: " + difference));
         if (!unwrappedWriters().isEmpty()) {
             notes.add("direct SQL from " + ShardBlockers.names(unwrappedWriters()) + " is acknowledged before store "
                     + migration.plan().store() + " has the write");

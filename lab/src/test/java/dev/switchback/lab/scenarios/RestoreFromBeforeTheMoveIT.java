@@ -3,6 +3,8 @@ package dev.switchback.lab.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,12 +35,38 @@ class RestoreFromBeforeTheMoveIT extends OperationsScenario {
         session(0).run(insert(BOB, history(3)) + "; DELETE FROM employees WHERE id = " + ANN);
         cluster.thaw("agent-0", "agent-1");
 
+        assertThat(awaitBlocker("step_failed").message()).contains("--accept-disks");
+        records.get(ANN).expect(503);
+        run("resume", "--accept-disks");
         firstAnswer(() -> records.get(BOB)).expect(200);
         expectPayInBothStores(BOB, "3");
         expectPayInBothStores(ANN, "2");
         assertThat(awaitBlocker("displaced_writes").keys()).containsExactly(String.valueOf(ANN));
         session(0).run("DELETE FROM switchback_employees.repairs");
         awaitStatus("nothing is displaced", status -> !status.toString().contains("displaced_writes"));
+    }
+
+    @Test
+    void withTheNewStoreRestoredTooItWaitsForAnOperator() {
+        startWithAuthority(Side.OLD);
+        records.put(ANN, employee(history(1))).expect(201);
+        List<Runnable> restores = Stream.of(Side.values())
+                .map(side -> cluster.snapshotDisk(side.server))
+                .toList();
+        putUntilAcknowledged(ANN, 2);
+        run("verify");
+        run("cutover");
+
+        cluster.freeze("agent-0", "agent-1");
+        restores.forEach(Runnable::run);
+        cluster.restartWhatIsDown();
+        cluster.thaw("agent-0", "agent-1");
+
+        awaitStatus("both disks are doubted", status -> status.toString().contains("both stores are back on disks"));
+        records.get(ANN).expect(503);
+        run("resume", "--accept-disks");
+        firstAnswer(() -> records.get(ANN)).expect(200);
+        expectPayInBothStores(ANN, "1");
     }
 
     @Test

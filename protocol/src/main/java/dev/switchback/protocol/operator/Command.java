@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Command.ReleaseIndex.class, name = "release_index"),
     @JsonSubTypes.Type(value = Command.Pause.class, name = "pause"),
     @JsonSubTypes.Type(value = Command.Resume.class, name = "resume"),
+    @JsonSubTypes.Type(value = Command.AcceptDisks.class, name = "accept_disks"),
     @JsonSubTypes.Type(value = Command.SetThrottle.class, name = "throttle"),
     @JsonSubTypes.Type(value = Command.Verify.class, name = "verify"),
     @JsonSubTypes.Type(value = Command.Repair.class, name = "repair"),
@@ -80,6 +81,9 @@ public sealed interface Command {
     record Pause(String migration) implements Command {}
 
     record Resume(String migration) implements Command {}
+
+    /** The operator's statement that a move's links are to open on the disks that their stores now have, whatever those lack. */
+    record AcceptDisks(String migration) implements Command {}
 
     /** An absent limit stays as it is. */
     record SetThrottle(

@@ -1,7 +1,9 @@
 package dev.switchback.protocol.orders;
 
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  *     controllers keep this set until the first has ended.
  * @param oldDiskAt the highest epoch on the old server's disk, while that server has restarted and no readmit has begun there
  * @param newIsReconciled its new store has ended a readmit, and begun none since
+ * @param lastMark the later of the two disks' last marks, while either server has restarted and no readmit has begun there
+ * @param oldFingerprint until the copy is whole. It changes with what is done to the old tables past our triggers.
+ * @param leftBehind once the new store serves: its settings, roles and rights that the old one lacks, or the other way round
  */
 public record MoveFacts(
         boolean alone,
@@ -25,12 +30,24 @@ public record MoveFacts(
         boolean suspended,
         boolean newIsBlank,
         @Nullable Epoch oldDiskAt,
-        boolean newIsReconciled) {
+        boolean newIsReconciled,
+        @Nullable LinkMark lastMark,
+        @Nullable String oldFingerprint,
+        List<Blocker> leftBehind) {
+    public MoveFacts {
+        leftBehind = Objects.requireNonNullElse(leftBehind, List.of());
+    }
+
     public MoveFacts(boolean alone, boolean leftovers, List<String> writers, boolean suspended) {
-        this(alone, leftovers, writers, suspended, false, null, false);
+        this(alone, leftovers, writers, suspended, false, null, false, null, null, List.of());
     }
 
     public MoveFacts(boolean alone, boolean leftovers, List<String> writers) {
         this(alone, leftovers, writers, false);
+    }
+
+    public MoveFacts withNewStoreBlank() {
+        return new MoveFacts(
+                alone, leftovers, writers, suspended, true, oldDiskAt, false, lastMark, oldFingerprint, leftBehind);
     }
 }

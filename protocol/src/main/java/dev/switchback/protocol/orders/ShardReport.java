@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param ordersEpoch the {@link ShardOrders#epoch} that the agent held when it looked
  * @param oldBoot for a link whose old server answered, the name of that server's run, also when {@code facts} is absent
  * @param oldEpoch the highest epoch on that run's disk, if the look could not join it with the new server's
- * @param lastWrittenAlone for a detached link whose old server the agent watched until it stopped serving: it took no write at a later epoch
+ * @param mark the last one that this agent has set in both stores of a link
  */
 public record ShardReport(
         String dataset,
@@ -24,7 +24,7 @@ public record ShardReport(
         ShardProgress progress,
         @Nullable String oldBoot,
         @Nullable Epoch oldEpoch,
-        @Nullable Epoch lastWrittenAlone) {
+        @Nullable LinkMark mark) {
 
     public ShardReport(
             String dataset,

@@ -59,6 +59,12 @@ record MemoryDisputes(MemorySide side) implements Disputes {
         side.link().outbox.removeIf(entry -> detach.isAfter(entry.version().epoch()));
     }
 
+    /** These stores take no SQL before they are fenced. */
+    @Override
+    public boolean hasDisplacedAfter(Epoch epoch) {
+        return false;
+    }
+
     @Override
     public boolean haveSameRecords(Parcel one, Parcel other) {
         return valuesOf(one).equals(valuesOf(other));

@@ -43,6 +43,9 @@ public interface Disputes {
     /** For once those records have been replaced. */
     void forgetAbandoned(Epoch readmit, Epoch detach);
 
+    /** In the old store: whether a write has given way to another in a readmit after this epoch, and is still saved. */
+    boolean hasDisplacedAfter(Epoch epoch);
+
     /** For parcels of the same keys, whatever their versions. */
     boolean haveSameRecords(Parcel one, Parcel other);
 }

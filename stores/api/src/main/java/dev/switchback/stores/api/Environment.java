@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 public record Environment(String name, Map<String, Trait> traits, Set<String> varying) {
     /** Of a shard that was not described. It differs from none. */
     public static final Environment NONE = of("", List.of());
+
+    private static final Pattern SIDE = Pattern.compile("\\b(new|old)(?= (store|shard|one)\\b)");
 
     /**
      * One thing that a shard has.
@@ -77,11 +81,47 @@ public record Environment(String name, Map<String, Trait> traits, Set<String> va
         if (traits.isEmpty() || next.traits.isEmpty()) {
             return List.of();
         }
-        return differencesIn(
-                next,
-                Stream.concat(traits.keySet().stream(), next.traits.keySet().stream())
-                        .distinct()
-                        .toList());
+        return differencesIn(next, subjectsWith(next).toList());
+    }
+
+    /**
+     * Of an old shard: what a session would find changed on coming back from that new one. It is cutover's comparison, so what that let
+     * pass is no bar to the way back. A role that has since been made there counts too, or its memberships would go unseen.
+     */
+    public List<Blocker> leftBehindIn(Environment next) {
+        if (traits.isEmpty() || next.traits.isEmpty()) {
+            return List.of();
+        }
+        return subjectsWith(next)
+                .flatMap(subject -> {
+                    Trait trait = next.traits.getOrDefault(subject, traits.get(subject));
+                    Optional<Blocker> forward =
+                            differencesIn(next, List.of(subject)).stream().findAny();
+                    return trait == null || trait.orLater() || (forward.isEmpty() && !lacksWhole(trait, next))
+                            ? Stream.empty()
+                            : next.difference(trait, this, Environment::turnedRound).or(() -> forward).stream();
+                })
+                .toList();
+    }
+
+    /** Whether only that shard has the trait, and has something that counts within it. */
+    private boolean lacksWhole(Trait whole, Environment other) {
+        return whole.binding()
+                && whole.within().isEmpty()
+                && !traits.containsKey(whole.subject())
+                && !traits.containsKey(Objects.requireNonNullElse(whole.otherwise(), ""))
+                && other.traits.values().stream()
+                        .anyMatch(part -> part.binding() && part.within().contains(whole.subject()));
+    }
+
+    /** Messages and advice are written for the way to the new store. */
+    private static String turnedRound(String words) {
+        return SIDE.matcher(words).replaceAll(side -> side.group().equals("new") ? "old" : "new");
+    }
+
+    private Stream<String> subjectsWith(Environment other) {
+        return Stream.concat(traits.keySet().stream(), other.traits.keySet().stream())
+                .distinct();
     }
 
     public List<Blocker> differencesIn(Environment next, List<String> subjects) {
@@ -91,11 +131,11 @@ public record Environment(String name, Map<String, Trait> traits, Set<String> va
                 .filter(trait -> trait.within().stream()
                         .allMatch(
                                 whole -> traits.containsKey(whole) && (binds(whole) || next.traits.containsKey(whole))))
-                .flatMap(trait -> difference(trait, next).stream())
+                .flatMap(trait -> difference(trait, next, UnaryOperator.identity()).stream())
                 .toList();
     }
 
-    private Optional<Blocker> difference(Trait trait, Environment next) {
+    private Optional<Blocker> difference(Trait trait, Environment next, UnaryOperator<String> wording) {
         Optional<String> wanted = valueOf(trait.subject()).or(() -> valueOf(trait.otherwise()));
         Optional<String> held = next.valueOf(trait.subject()).or(() -> next.valueOf(trait.otherwise()));
         if (wanted.equals(held)
@@ -104,13 +144,13 @@ public record Environment(String name, Map<String, Trait> traits, Set<String> va
             return Optional.empty();
         }
         String message = wanted.isEmpty()
-                ? "only the new store has " + trait.subject()
-                : (held.isEmpty() ? "the new store lacks " : "the stores differ in ") + trait.subject();
+                ? "only the new store has "
+                : held.isEmpty() ? "the new store lacks " : "the stores differ in ";
         return Optional.ofNullable(wanted.isEmpty() ? trait.toTake() : trait.toGive())
                 .map(advice -> Blocker.of(
                         trait.code(),
-                        message,
-                        advice.replace("{name}", next.name).replace("{value}", wanted.orElse(""))));
+                        wording.apply(message) + trait.subject(),
+                        wording.apply(advice).replace("{name}", next.name).replace("{value}", wanted.orElse(""))));
     }
 
     private boolean binds(String subject) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param writers who has just written by direct SQL
  * @param outdated {@link Side#refit} or {@link Side#addRules} has work to do
  * @param scripts until cutover, those that a schema tool's history lists as run, by the history's name
- * @param environment described only until cutover
+ * @param environment described only while a cutover or a rollback can come
  */
 public record SideLook(
         long number,
@@ -60,6 +60,11 @@ public record SideLook(
                 outdated,
                 Map.of(),
                 Environment.NONE);
+    }
+
+    /** Without the words for its last change, which may follow it. */
+    public String fingerprintAlone() {
+        return fingerprint.split(" ", 2)[0];
     }
 
     /** After cutover the tool would run such a script again. */

@@ -51,6 +51,50 @@ class EnvironmentsTest {
     }
 
     @Test
+    void afterCutoverEachChangeOfTheNewStoreIsNamedUntilTheOldOneFollows() throws Throwable {
+        OwnServers.run(this::changeTheNewStore);
+    }
+
+    private void changeTheNewStore() throws SQLException {
+        try (MoveRig rig = withRoles(MoveRig.ofGroup(TABLE))) {
+            Database next = rig.next.getFirst();
+            next.alterAsSuperuser(
+                    "CREATE ROLE stranger LOGIN IN ROLE marked; CREATE ROLE excused LOGIN IN ROLE readers");
+            rig.old.alterAsSuperuser(
+                    "CREATE ROLE excused LOGIN IN ROLE readers; COMMENT ON ROLE excused IS 'switchback: may differ'");
+            assertThat(leftBehind(rig.start().fill().cutOver())).isEmpty();
+            for (String change : List.of(
+                    "ALTER DATABASE {db} SET timezone = 'Asia/Tokyo'",
+                    "ALTER ROLE web SET app.tenant = 7",
+                    "ALTER ROLE web RESET app.tenant",
+                    "ALTER ROLE web BYPASSRLS",
+                    "REVOKE readers FROM web",
+                    "REVOKE TEMPORARY ON DATABASE {db} FROM PUBLIC",
+                    "CREATE ROLE web_too LOGIN IN ROLE readers")) {
+                next.alterAsSuperuser(named(change, next));
+                List<Blocker> found = leftBehind(rig);
+                assertThat(found).as(change).isNotEmpty();
+                for (Blocker each : found) {
+                    assertThat(each.next()).containsPattern("^run (in the old store|on each old shard): ");
+                    rig.old.alterAsSuperuser(each.next().replaceFirst("^run [a-z ]+: ", ""));
+                }
+                if (!change.startsWith("CREATE ROLE")) {
+                    assertThat(leftBehind(rig)).as(change).isEmpty();
+                }
+            }
+            assertThat(leftBehind(rig))
+                    .singleElement()
+                    .asString()
+                    .contains("run in the old store: GRANT readers TO web_too");
+        }
+    }
+
+    /** By a look that began after this call. */
+    private static List<Blocker> leftBehind(MoveRig rig) {
+        return rig.verify().report().facts().move().leftBehind();
+    }
+
+    @Test
     void aDatasetsMoveAsksOnlyOfTheRolesThatReachItsTables() throws Throwable {
         OwnServers.run(this::changeTheRolesOfADataset);
     }

@@ -314,14 +314,34 @@ final class MoveRig implements AutoCloseable {
         repair = MigrationOrders.RepairSource.OLD;
     }
 
-    /** Returns once the link is open again. A new store that has lost its copy hands its slices back. */
+    /** Returns once the link is open again, if need be on an operator's word. A new store that has lost its copy hands its slices back. */
     MoveRig restore(Database.Backup backup) throws SQLException {
         backup.restore();
+        Predicate<ShardFacts> isOpen =
+                facts -> facts.routes().stream().allMatch(route -> route.epoch().equals(epoch));
+        Predicate<ShardReport> asks =
+                report -> String.valueOf(report.progress().waiting()).contains("--accept-disks");
         readmit()
-                .awaitFacts(facts ->
-                        facts.routes().stream().allMatch(route -> route.epoch().equals(epoch)));
+                .await(report ->
+                        reports.stream().anyMatch(asks) || (report.facts() != null && isOpen.test(report.facts())));
+        if (reports.stream().anyMatch(asks)) {
+            acceptDisks().awaitFacts(isOpen);
+        }
         authority = reports.getFirst().facts().routes().getFirst().authority();
         return this;
+    }
+
+    MoveRig acceptDisks() {
+        move = move.accepting(epoch);
+        readmit = true;
+        publish(DatasetOrders.Stage.ACTIVE);
+        readmit = false;
+        return this;
+    }
+
+    /** The first link's, as of the last step. */
+    ShardReport report() {
+        return reports.getFirst();
     }
 
     /** Returns once the agent has new sessions in the place of those that this ended. */

@@ -1,18 +1,12 @@
 package dev.switchback.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
-import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Json;
-import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.data.Operation.Kind;
-import dev.switchback.stores.api.Fences;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.sql.SQLException;
-import java.util.List;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -113,46 +107,5 @@ class ReattachTest {
                 .start()
                 .fill()
                 .cutOver();
-    }
-
-    @Test
-    void theOldStoreTellsOfEachKindOfWriteThatItTakesAlone() throws SQLException {
-        try (MoveRig move =
-                new MoveRig("CREATE TABLE t (id int PRIMARY KEY, n int)", Json.MAPPER.readTree("{\"t\": [\"id\"]}"))) {
-            move.start().fill();
-            List<ThrowingCallable> writes = List.of(
-                    () -> move.old.alter("INSERT INTO t VALUES (1, 1)"),
-                    () -> Rig.served(move.send(Operation.Kind.PUT, "2", "{}")),
-                    () -> Rig.served(move.batch(List.of(
-                            move.operation(Operation.Kind.DELETE, List.of("1"), null),
-                            move.operation(Operation.Kind.DELETE, List.of("2"), null)))));
-            for (ThrowingCallable write : writes) {
-                Fences old = move.detach().side(true).fences();
-                Epoch detach = old.read().orElseThrow().highestEpoch();
-                assertThat(detach.isAfter(old.lastWrittenAlone().orElseThrow())).isTrue();
-
-                assertThatCode(write).doesNotThrowAnyException();
-
-                assertThat(old.lastWrittenAlone()).contains(detach);
-                move.attachAgain();
-            }
-        }
-    }
-
-    @Test
-    void andOfAGroupsNewTableAndOfAnyCommitThroughThePort() throws SQLException {
-        try (MoveRig move =
-                MoveRig.ofGroup("CREATE TABLE t (id int PRIMARY KEY)").start().fill()) {
-            Fences old = move.detach().side(true).fences();
-            move.old.alter(Names.of(Fixtures.DATASET)
-                    .template()
-                    .fill("SELECT lo_unlink(lo_create(0)); SELECT ${sql}.before_commit()"));
-            assertThat(old.lastWrittenAlone()).contains(old.read().orElseThrow().highestEpoch());
-
-            move.attachAgain().detach().old.alter("CREATE TABLE bills AS SELECT 1 AS id");
-
-            Epoch detach = old.read().orElseThrow().highestEpoch();
-            move.awaitUntil(() -> old.lastWrittenAlone().orElseThrow().equals(detach));
-        }
     }
 }

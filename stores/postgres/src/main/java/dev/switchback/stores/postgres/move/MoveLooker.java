@@ -178,7 +178,7 @@ record MoveLooker(DatasetShard datasetShard, Move move, int link) {
                                                 .holdsUpAnUpgradeOf(stamp))
                         || (!move.isOld() && new LateKeys(datasetShard).areUnfinished(session)),
                 awaitsCutover(seen) ? SchemaHistories.scripts(session, datasetShard.names()) : Map.of(),
-                awaitsCutover(seen) ? environment(session, start) : Environment.NONE));
+                mayChangeStore(orders) ? environment(session, start) : Environment.NONE));
     }
 
     private Environment environment(Session session, LookStart start) {
@@ -188,6 +188,10 @@ record MoveLooker(DatasetShard datasetShard, Move move, int link) {
                 .environments(tables)
                 .read(session, move.isOld(), start.zone().ofServer(datasetShard.server()))
                 .varyingIn(move.transplant().varying());
+    }
+
+    private static boolean mayChangeStore(DatasetOrders orders) {
+        return Objects.requireNonNull(orders.migration()).stage() == MigrationOrders.Stage.MIRRORING;
     }
 
     private boolean awaitsCutover(Seen seen) {

@@ -91,6 +91,15 @@ record PostgresDisputes(LinkCalls calls) implements Disputes {
     }
 
     @Override
+    public boolean hasDisplacedAfter(Epoch epoch) {
+        try (Session session = calls.session()) {
+            return session.hasRelation(calls.datasetShard().names().move() + ".displaced")
+                    && session.isTrue(
+                            template(session).with("epoch", epoch.value()).render(STATEMENTS + "has_displaced"));
+        }
+    }
+
+    @Override
     public boolean haveSameRecords(Parcel one, Parcel other) {
         return Parcels.haveSameRecords(one, other);
     }

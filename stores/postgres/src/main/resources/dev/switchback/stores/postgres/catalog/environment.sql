@@ -45,7 +45,7 @@ concat('CREATE ROLE ', quote_ident(rolname), CASE WHEN NOT rolinherit THEN ' NOI
 SELECT itself, ''::text,
        NOT (ours OR rolsuper) AND (${ofAGroup} AND oid IN (SELECT id FROM concerned WHERE was_given)
                                    OR ${whole} AND oid IN (SELECT setrole FROM given WHERE here)),
-       '{}'::text[], NULL::text, 'run on each new shard: ' || ${createRole}, NULL::text
+       '{}'::text[], reach, 'run on each new shard: ' || ${createRole}, NULL::text
 FROM role WHERE strpos(coalesce(shobj_description(oid, 'pg_authid'), ''), 'switchback: may differ') = 0
 UNION ALL
 SELECT reach, '', true, '{}', NULL, NULL, NULL FROM role WHERE oid IN (SELECT id FROM concerned)

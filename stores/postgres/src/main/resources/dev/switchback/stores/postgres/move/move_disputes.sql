@@ -46,3 +46,6 @@ SELECT EXISTS (SELECT FROM ${move}.links WHERE doubt OR link NOT IN (SELECT link
 -- For an amendment that finds a restarted server. Its disk may be from before that, and lack changes that no journal names.
 SELECT ${code}.break_journal(link) FROM ${move}.links
 WHERE doubt OR link NOT IN (SELECT link FROM ${code}.valid_fences);
+
+-- name: has_displaced
+SELECT EXISTS (SELECT FROM ${move}.displaced JOIN ${state}.repairs ON id = repair WHERE link = ${link} AND (rows ->> 'in_readmit')::bigint > ${epoch})

@@ -208,7 +208,7 @@ BEGIN
       _kept := _kept || _write.key;
     END IF;
     IF _saved IS NOT NULL THEN
-      WITH saved AS (INSERT INTO ${state}.repairs (label, rows) VALUES (${code}.label_of(_write.key), _saved) RETURNING id)
+      WITH saved AS (INSERT INTO ${state}.repairs (label, rows) VALUES (${code}.label_of(_write.key), _saved || jsonb_build_object('in_readmit', _epoch)) RETURNING id)
       INSERT INTO ${move}.displaced SELECT _link, id FROM saved;
     END IF;
   END LOOP;
