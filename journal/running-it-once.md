@@ -4,7 +4,18 @@
 Ten known issues of 0.6 were the port's. They had two causes. It learnt things by trying: whether a procedure commits, and whether a gate still stood. And where it could not ask, it answered: beside a silent store,
 after a failed request, or for an idle session that meets no gate. The port had also become 30 to 50% slower in 0.6, so no fix could add to a usual transaction.
 
-COUNTS
+Statements and round trips that the port sends a store, counted in `Upstream` against the tests' stand-in store, for 0.6 and now. Calls to agents are not in them, and did not change.
+
+| | No move | Before cutover | After cutover |
+|---|---|---|---|
+| A lone read | 4 in 1 | 6 in 1 | 10 in 2 |
+| A lone write | 5 in 1 | 5 in 2 | 10 in 2 |
+| A block of a read and a write, whose `BEGIN` comes with the read, as from pgjdbc | 7 in 3 | 8 in 4 | 14 in 4 |
+| The same with `BEGIN` alone, as from libpq | 7 in 3, **now in 4** | 8 in 4, **now in 5** | 14 in 4, **now in 5** |
+| A lone `CALL` | 5 in 1, **now 6 in 2** | 5 in 2, **now 6 in 3** | 10 in 2 |
+| One that commits | 7 in 3, **now 8 in 4** | 5 in 3, **now 8 in 4** | Refused |
+
+Nothing was timed.
 
 ## BEGIN
 `now()` is the moment at which the server read `BEGIN`, and nothing can set it. So a request that ends in an empty block now sends `BEGIN`, and waits for the answer. The gate still comes with the first statement.

@@ -45,6 +45,9 @@ class CancelledCommitIT extends PortScenario {
                 "SELECT *, %s FROM notes", "SELECT txid_current(), %s", "INSERT INTO cache SELECT length(%s)")) {
             expectUnknownOnceCancelled(read.formatted(WAITING));
         }
+        expectUnknownOnceCancelled(
+                "SET client_min_messages = error; SET synchronous_commit = on",
+                "DO $$ BEGIN INSERT INTO notes VALUES (100); COMMIT; END $$");
     }
 
     private void expectUnknownOnceCancelled(String... statements) {
@@ -55,7 +58,7 @@ class CancelledCommitIT extends PortScenario {
             }
         });
         DirectShards server = cluster.asSuperuser("main");
-        await("it waits for the standby", () -> call.isDone() || server.sum(CANCEL) > 0);
+        await("each of its waits for the standby has been cancelled", () -> server.sum(CANCEL) == 0 && call.isDone());
         assertThatThrownBy(call::join, "%s", List.of(statements)).cause().hasMessageStartingWith("08007");
     }
 

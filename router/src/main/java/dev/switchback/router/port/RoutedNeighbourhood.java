@@ -21,8 +21,10 @@ final class RoutedNeighbourhood implements Neighbourhood {
     private final RoutedDatabases.Shared shared;
     private Map<String, Epoch> epochsAsked;
 
-    /** A copy can outlast its move, so the routes alone cannot tell. Null until the store has said. */
-    private @Nullable Read last;
+    /** A copy can outlast its move, so the routes alone cannot tell. */
+    private Read last = Read.NONE;
+
+    private boolean isOutdated;
 
     /**
      * What {@link StoreCalls#copiesRead} gives, by dataset.
@@ -38,8 +40,11 @@ final class RoutedNeighbourhood implements Neighbourhood {
         }
     }
 
-    /** @param unsettled the transaction may have read a write that the new store lacks */
-    record Mirror(LayoutId layout, List<GateEntry.LinkState> links, boolean unsettled) {}
+    /**
+     * @param lags the new store may lack a write
+     * @param unsettled the transaction may have read such a write
+     */
+    record Mirror(LayoutId layout, List<GateEntry.LinkState> links, boolean lags, boolean unsettled) {}
 
     RoutedNeighbourhood(
             String dataset, Destination.Server server, boolean hasNeighbours, RoutedDatabases.Shared shared) {
@@ -47,14 +52,14 @@ final class RoutedNeighbourhood implements Neighbourhood {
         this.server = server;
         this.shared = shared;
         this.epochsAsked = shared.neighbours().of(dataset, server).epochs();
-        this.last = hasNeighbours ? null : Read.NONE;
+        this.isOutdated = hasNeighbours;
     }
 
     private Neighbours.Moves moves() {
         Neighbours.Moves moves = shared.neighbours().of(dataset, server);
         if (!moves.epochs().equals(epochsAsked)) {
             epochsAsked = moves.epochs();
-            last = null;
+            isOutdated = true;
         }
         return moves;
     }
@@ -62,7 +67,8 @@ final class RoutedNeighbourhood implements Neighbourhood {
     @Override
     public @Nullable String readSql() {
         Neighbours.Moves moves = moves();
-        if (Read.NONE.equals(last)
+        if (!isOutdated
+                && last.equals(Read.NONE)
                 && !moves.hasUninstalled()
                 && moves.arriving().isEmpty()
                 && moves.leaving().isEmpty()) {
@@ -76,9 +82,7 @@ final class RoutedNeighbourhood implements Neighbourhood {
 
     @Override
     public boolean mayHaveCopy() {
-        Neighbours.Moves moves = moves();
-        return !moves.arriving().isEmpty()
-                || (last == null ? moves.leaving().isEmpty() : !last.links().isEmpty());
+        return !moves().arriving().isEmpty() || !last.links().isEmpty();
     }
 
     @Override
@@ -89,6 +93,7 @@ final class RoutedNeighbourhood implements Neighbourhood {
     private Read take(String text) {
         Read read = Json.read(text, Read.class);
         last = read;
+        isOutdated = false;
         return read;
     }
 
@@ -99,7 +104,8 @@ final class RoutedNeighbourhood implements Neighbourhood {
             return CompletableFuture.completedFuture(false);
         }
         List<SettleRequest> due = read.mirrors().entrySet().stream()
-                .filter(each -> mayHaveReadAll || each.getValue().unsettled())
+                .filter(each -> each.getValue().unsettled()
+                        || (mayHaveReadAll && each.getValue().lags()))
                 .flatMap(each -> each.getValue().links().stream()
                         .map(link -> link.settlingReads(
                                 each.getKey(), each.getValue().layout())))

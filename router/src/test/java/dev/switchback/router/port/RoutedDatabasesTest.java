@@ -139,7 +139,7 @@ class RoutedDatabasesTest {
     void inAnotherDatasetsOldStoreWhatItHasReadMustSettle() {
         Neighbourhood neighbours = neighboursAt("one");
         String read = """
-                {"links": {}, "mirrors": {"orders": {"layout": 1, "links": [{"link": 0, "epochs": [5]}], "unsettled": %s}}}""";
+                {"links": {}, "mirrors": {"orders": {"layout": 1, "links": [{"link": 0, "epochs": [5]}], "lags": true, "unsettled": %s}}}""";
         assertThat(neighbours.readSql()).contains("copies_read('{\"orders\"}')");
         assertThat(neighbours.mayHaveCopy()).isFalse();
         assertThat(neighbours.vouch(read.formatted(false), false)).isCompletedWithValue(true);
@@ -149,6 +149,9 @@ class RoutedDatabasesTest {
         assertThat(((SettleRequest) cluster.serve()).dataset()).isEqualTo("orders");
         assertThat(settled).isCompletedWithValue(true);
 
+        assertThat(neighbours.vouch(read.formatted(false).replace("true", "false"), true))
+                .as("a procedure that commits, while the new store lacks nothing")
+                .isCompletedWithValue(true);
         CompletableFuture<Boolean> refused = neighbours.vouch(read.formatted(false), true);
         cluster.fail(409, SettleRequest.MIRROR_DOWN);
         assertThat(refusalOf(refused)).isEqualTo("40001");

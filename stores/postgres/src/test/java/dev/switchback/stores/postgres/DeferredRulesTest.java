@@ -67,8 +67,12 @@ class DeferredRulesTest {
                 CREATE CONSTRAINT TRIGGER add_both AFTER INSERT ON payments INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION add_both()""";
         try (MoveRig rig = new MoveRig(schema, Json.MAPPER.readTree("{\"payments\": [\"id\"]}"))) {
             Rig.served(rig.send(Operation.Kind.PUT, "1", "{\"cents\": 5}"));
+            rig.start().fill().cutOver();
 
-            assertThat(rig.old.texts("TABLE children")).containsExactly("1");
+            try (HeldSession session = rig.begin("INSERT INTO payments VALUES (2, 5)")) {
+                assertThat(session.commit()).isInstanceOf(Verdict.Yes.class);
+            }
+            assertThat(rig.old.texts("TABLE children")).containsExactlyInAnyOrder("1", "2");
         }
     }
 

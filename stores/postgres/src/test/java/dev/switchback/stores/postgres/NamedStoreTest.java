@@ -48,9 +48,11 @@ class NamedStoreTest {
         try (MoveRig rig = moving();
                 PortSession guest = new PortSession(rig.old, "main")) {
             rig.stopAgent();
+            assertThat(guest.call(COPIES_READ)).contains("\"lags\": false");
             rig.old.write("INSERT INTO jobs VALUES (1)");
 
-            assertThat(guest.run("BEGIN; TABLE staying").call(COPIES_READ)).contains("\"unsettled\": false");
+            assertThat(guest.run("BEGIN; TABLE staying").call(COPIES_READ))
+                    .contains("\"lags\": true", "\"unsettled\": false");
             assertThat(guest.run("TABLE jobs").call(COPIES_READ)).contains("\"unsettled\": true", "\"epochs\"");
         }
     }

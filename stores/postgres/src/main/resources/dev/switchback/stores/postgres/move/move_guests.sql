@@ -66,7 +66,7 @@ BEGIN
     FROM ${move}.fences WHERE NOT alone GROUP BY link) l);
 END $switchback$;
 
--- In the old store: the links that have a mirror, and whether the transaction may have read a write which that lacks. Null if none has.
+-- In the old store: the links that have a mirror, whether that may lack a write, and whether the transaction may have read one. Null if none has.
 -- A serializable one is not asked closely, since writers that read the outbox fail each other. The error gives back the locks.
 CREATE OR REPLACE FUNCTION ${sql}.mirror_read() RETURNS jsonb LANGUAGE plpgsql SECURITY DEFINER ${pinned} AS $switchback$
 DECLARE
@@ -75,7 +75,9 @@ BEGIN
   IF NOT ${isOld} OR to_regnamespace(${moveName}) IS NULL THEN
     RETURN NULL;
   END IF;
-  SELECT jsonb_build_object('layout', (SELECT layout FROM ${state}.state), 'links', jsonb_agg(l), 'unsettled',
+  SELECT jsonb_build_object('layout', (SELECT layout FROM ${state}.state), 'links', jsonb_agg(l), 'lags',
+    CASE WHEN current_setting('transaction_isolation') = 'serializable' THEN true
+         ELSE ${code}.has_unsettled(array_agg(link)) OR EXISTS (SELECT FROM ${move}.decisions WHERE place IS NOT NULL) END, 'unsettled',
     CASE WHEN NOT ${sql}.unsettled(array_agg(link)) THEN false
          WHEN current_setting('transaction_isolation') = 'serializable' THEN ${code}.has_read_tables()
          ELSE ${sql}.met_unsettled_table(array_agg(link)) END)
