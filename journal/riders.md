@@ -23,6 +23,24 @@ Only the last was built. The others were weighed on paper.
 
 The model in spec/ has one link, and already allows any disk. So it is unchanged, and checks none of this.
 
+## Riders that cannot land
+Three cases were left at first: a transaction that writes two moving datasets, an amendment between the write and the restore, and a restore of the shard that keeps the riders.
+
+| Option for two datasets | Against it |
+|---|---|
+| Carry the other dataset's records, and land them | Ties must be followed across outboxes, and bounded by deposits, under two sets of epochs and amendments. And each readmit would have to wait for every other move's new store, at each plain restart. A move that has ended since the backup would never answer. |
+| Carry versions, and compare them after each restart | A hot record that the other dataset has written again since it opened proves nothing, so a plain crash would need an operator. |
+| Carry versions of both parts, and compare only if the disk lacks our own | Taken. A disk that has one part has both, so a plain restart notes nothing, and independent datasets never wait for each other. |
+
+So there is one rule. When riders are handed back, each one that the disk lacks is saved in `repairs`. A row goes once its versions are there, by whatever way, and a link opens only when it has none left.
+Each readmit also looks through the other moves' rows before it opens, while its versions still prove something.
+
+The first version saved only riders of another amendment. But a link can hand its riders back before the old store has taken the amendment, and land them after. The test showed that, and now all are saved.
+
+A readmit also gives the new shard, as riders, all that the other links have yet to settle, since a restored shard gets its own part back with none. An amendment that lands a deposit now keeps its riders, and thinning keeps ties between datasets.
+
+It costs a courier one look into `pg_proc` for each parcel that it takes, and one query of each other move's outbox where there is one. Not timed.
+
 ## What is left
-- A transaction that writes two moving datasets has no riders between them.
-- Riders are given up if the shard that keeps them is restored too, or across an amendment.
+- Two datasets whose functions belong to different roles do not see each other.
+- A new shard that is restored gets no versions of another dataset again. That matters only if the old store is restored too, before that dataset's new store has come back.

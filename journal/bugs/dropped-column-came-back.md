@@ -27,7 +27,9 @@ That costs a scan of the tables' columns in each look. `AddedValuesTest.norAfter
 A column that was dropped after the restore had another origin by then, so nothing tied the drop to the kept values. Each look now also notes the origins of the added columns that are there, by name.
 A drop counts for all that were noted under its name. `AddedValuesTest.norIfTheDropComesAfterADumpsRestore` shows it.
 
-Left: a dump from before the look that follows the `ADD`, and a column that is dropped and added again before the first look at the restored store.
+That left a dump from before the look that follows the `ADD`, and a column that is dropped and added again before the first look at the restored store. No look can close those, so the burden of proof was turned round.
+The store notes each table's number from the start, and so knows which values come from before a dump. Once such a table has dropped any column, they reach only the columns that it was seen to have before that drop, or that precede it.
+The others are saved in `repairs`, and at a readmit keep the link closed. `AddedValuesTest.norIfNoLookSawTheColumnBeforeTheDump` and the test after it show both cases.
 
 ## Test
 `AddedValuesTest.aDroppedColumnsValuesReachNoNamesakeAtAmend` and the one after it. All five cases failed before.

@@ -22,7 +22,9 @@ That text is frozen when the table becomes a member. So the readmit now takes it
 Filling the table before the disk takes the amendment was weighed, but the members that its rows refer to are still behind then.
 `NewcomerTablesTest.norIfTheDiskIsLostBeforeAmendHasCarriedTheTable` shows it. Such a readmit takes one more pass.
 
-Left: an added column that was dropped and added again has no such text, and in that window gets the disk's values.
+An added column that was dropped and added again has no such text. But the amendment lists the origins of dropped columns, and the disk has one of those alive. It then does not take the amendment until the operator has repeated
+the drop and the add (`RemadeColumns`). Letting the other store's records prevail was weighed, but those lack the uncarried values of every other added column.
+`AddedValuesTest.aDiskFromBeforeAColumnWasMadeAgainWaitsWhileAmendHasYetToCarryIt` shows it.
 
 ## Later: with no write since the backup
 `app-remade-column-gets-dropped-values` still failed. Its amendment had nothing to send, so both disks had the same marks, neither counted as the earlier one, and nothing was compared.

@@ -61,5 +61,4 @@ This was built, as one more condition in `Arbiter.compareContent`. Nothing on su
 `UnfencedWritesTest.aWriteAheadOfTheCopyStands` and `MoveRestoreTest.aRecordThatTheCopyHasYetToReachIsNotTakenForDeleted` then timed out on disks that lacked no such change. A store must catch up unaided, and the only way past the hold is a detach, which gives up what the new store does have. So it was taken out.
 
 ### Half of a transaction after a restore
-A test restored the old store and one of two new shards, after two transactions that each wrote both. The first came back whole, since the other shard still had its riders. So that case has no test that fails.
-Between two datasets riders would be possible, but each has its own epochs, amendments and readmit. That was not built, and the rig moves only one dataset.
+It is now [completed, or named](../riders.md#riders-that-cannot-land).

@@ -236,10 +236,13 @@ final class LinkSteps {
                         Objects.requireNonNull(dataset.migration()).amendment());
                 reconciler.requireAllTakenBack();
                 reconciler.passOnHorizon(next);
+                reconciler.renewRiders();
+                reconciler.requireNoUnsettledRepairs(old);
             }
             if (!(contracting && reconciler.isOldEarlier())) {
                 reconciler.storeHeldBack(!isEmpty(owedTo(next, ofNew)));
             }
+            reconciler.requireNoUnsettledRepairs(next);
         }
         // The mirror has time. A session that names the old store reads it as soon as the readmit has ended.
         refreshes.repeatInReadmitted(isEmpty(owedTo(next, ofNew)) ? old : next);

@@ -65,6 +65,21 @@ final class Reconciler {
                 .ifPresent(reason -> notTakenBack = cannotTakeBack(reason));
     }
 
+    /** A restored new shard has just got its parts of transactions back, and another shard may have yet to get the rest. */
+    void renewRiders() {
+        ends.old()
+                .side()
+                .siblings()
+                .ifPresent(old -> ends.next().side().siblings().ifPresent(next -> old.forEachRidersAfresh(next::keepRiders)));
+    }
+
+    /** Fails while the store has saved something that it could not take back, until an operator has seen to that. */
+    void requireNoUnsettledRepairs(End end) {
+        end.side().siblings().flatMap(Siblings::unsettledRepairs).ifPresent(reason -> {
+            throw new StoreException(StoreException.Kind.FAILED, "old_disk", reason, null);
+        });
+    }
+
     /** Has the later disk's records win where the versions are equal, if the earlier disk is wanted. Says whether it compared any. */
     boolean compareContent(Predicate<End> wanted) {
         Optional<End> earlier = suspects.earlier().filter(wanted);

@@ -19,8 +19,11 @@ public interface Siblings {
     /** In the new store: those that it keeps. */
     void forEachRiders(Consumer<Parcel> action);
 
-    /** In the old store, as are the next four. */
+    /** In either store. */
     void keepRiders(Parcel riders);
+
+    /** In the old store, as are the next four: riders for a new shard that may have lost its own. */
+    void forEachRidersAfresh(Consumer<Parcel> action);
 
     void noteAllRidersKept(Epoch readmit);
 
@@ -55,6 +58,12 @@ public interface Siblings {
      * may want a value that a link which is behind has yet to give up.
      */
     boolean endHoldingBack(Epoch readmit, boolean othersAreBehind);
+
+    /**
+     * In either store, once it has been sent all that it lacked: what it has saved for an operator, who must see to that before the link
+     * opens. That is a rider which cannot land, or a value whose column it cannot tell.
+     */
+    Optional<String> unsettledRepairs();
 
     /** In the old store: fails while any link may lack a record. */
     void requireAllReconciled();

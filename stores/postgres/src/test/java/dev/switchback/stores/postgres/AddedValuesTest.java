@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation;
 import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -29,6 +30,7 @@ class AddedValuesTest {
     private static final String WRITE = """
             UPDATE boxes SET weight = 9, "Colour's" = CASE id WHEN 1 THEN 'red "é"' END;
             UPDATE parts SET ratio = '{0.1234567890123456,NaN}' WHERE n = 2; INSERT INTO parts VALUES (2, 1, '{}')""";
+    private static final SqlTemplate NAMES = Names.of(Fixtures.DATASET).template();
     private static final long ABOVE_THE_FIRST_FLOOR = 105;
     private static final String ROWS = "SELECT b::text FROM boxes b UNION ALL SELECT p::text FROM parts p ORDER BY 1";
 
@@ -310,6 +312,65 @@ class AddedValuesTest {
             rig.next.getFirst().alter("ALTER TABLE boxes ADD colour text");
 
             assertThat(rig.amend().records().toString()).contains("colour").doesNotContain("red");
+        }
+    }
+
+    @Test
+    void norIfNoLookSawTheColumnBeforeTheDump() throws Exception {
+        try (MoveRig rig = moving()) {
+            rig.old.alter("ALTER TABLE boxes ADD colour text");
+            Rig.served(rig.wrapped("UPDATE boxes SET colour = 'red'"));
+            rig.stopAgent();
+            rig.old.alter(NAMES.fill("TRUNCATE ${code}.seen_origins"));
+            rig.old.dumpFor("").restore();
+            rig.startAgent().readmit().awaitRoutes();
+            rig.old.alter("ALTER TABLE boxes DROP colour");
+            rig.verify().cutOver();
+
+            rig.next.getFirst().alter("ALTER TABLE boxes ADD colour text");
+
+            assertThat(rig.amend().records().toString()).contains("colour").doesNotContain("red");
+        }
+    }
+
+    @Test
+    void thoseThatARestoredDumpCannotTellFromANamesakesAreSavedAndKeepItClosed() throws Exception {
+        try (MoveRig rig = moving()) {
+            rig.old.alter("ALTER TABLE boxes ADD shade text, ADD colour text");
+            Database.Backup dump = rig.awaitFault("schema_changed").old.dumpFor("");
+            Rig.served(rig.wrapped("UPDATE boxes SET colour = 'red', shade = 'dark' WHERE id = 1"));
+            rig.stopAgent();
+            dump.restore("ALTER TABLE public.boxes DROP colour, ADD colour text");
+
+            rig.startAgent().readmit().awaitWaitingOf(0, "unproven_values");
+
+            assertThat(rig.old.texts(ROWS)).contains("(1,0,dark,)");
+            assertThat(rig.old.texts(NAMES.fill("DELETE FROM ${state}.repairs RETURNING rows")))
+                    .anyMatch(saved -> saved.contains("unproven_values") && saved.contains("red"));
+            rig.awaitRoutes();
+        }
+    }
+
+    @Test
+    void aDiskFromBeforeAColumnWasMadeAgainWaitsWhileAmendHasYetToCarryIt() throws SQLException {
+        String again = "ALTER TABLE boxes DROP colour, ADD colour text";
+        try (MoveRig rig = moving()) {
+            rig.old.alter("ALTER TABLE boxes ADD colour text");
+            Rig.served(rig.wrapped("UPDATE boxes SET colour = 'red'"));
+            Database.Backup backup = rig.backUp(rig.old);
+            rig.old.alter(again);
+            Rig.served(rig.wrapped("UPDATE boxes SET colour = 'blue' WHERE id = 2"));
+            rig.inspectAmendment().stopAgent();
+            rig.refit(false);
+            rig.refit(true);
+            backup.restore();
+
+            rig.startAgent().readmit().awaitWaitingOf(0, "public.boxes.colour was dropped and added again");
+            rig.old.alter(again);
+
+            assertThat(rig.awaitRoutes().verify().faults()).isEmpty();
+            assertThat(rig.old.texts(ROWS)).contains("(1,0,)", "(2,0,blue)");
+            assertThat(rig.next.getFirst().texts(ROWS)).isEqualTo(rig.old.texts(ROWS));
         }
     }
 

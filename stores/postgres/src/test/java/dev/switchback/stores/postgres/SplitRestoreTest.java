@@ -64,6 +64,63 @@ class SplitRestoreTest {
         }
     }
 
+    /** A landing that is under way gets through once the jam ends, so the second shard's disk must then be put back. */
+    private static void reachOnlyTheFirstShard(MoveRig rig, Connection jam) throws SQLException {
+        Database.execute(jam, "BEGIN; LOCK accounts IN SHARE MODE");
+        rig.old.write("UPDATE accounts SET balance = 1");
+        rig.awaitUntil(() -> shows(rig.next.getFirst(), ROWS, "2 2"));
+    }
+
+    @Test
+    void soDoesOneWhoseShardWasRestoredInBetween() throws SQLException {
+        try (MoveRig rig = split(4)) {
+            Database.Backup ofOld = rig.backUp(rig.old);
+            Database.Backup ofFirst = rig.backUp(rig.next.getFirst());
+            Database.Backup ofSecond = rig.backUp(rig.next.getLast());
+            try (Connection jam = rig.next.getLast().connectOwner()) {
+                reachOnlyTheFirstShard(rig, jam);
+                rig.awaitEntries(2);
+                rig.stopAgent();
+                ofFirst.restore();
+                rig.startAgent().awaitFacts(facts -> facts.mirror() != null).beginReadmit();
+                rig.awaitUntil(() -> rig.side(false)
+                        .fences()
+                        .read()
+                        .filter(first -> first.valid() && !first.reconciling())
+                        .isPresent());
+                rig.stopAgent();
+                ofOld.restore();
+            }
+            ofSecond.restore();
+
+            rig.startAgent().readmit().awaitRoutes();
+
+            assertThat(rig.old.texts(ROWS)).containsExactly("4 4");
+        }
+    }
+
+    @Test
+    void aRiderFromBeforeAnAmendmentIsNamedAndKeepsTheStoreClosed() throws SQLException {
+        try (MoveRig rig = split(4)) {
+            Database.Backup ofOld = rig.backUp(rig.old);
+            Database.Backup ofSecond = rig.backUp(rig.next.getLast());
+            try (Connection jam = rig.next.getLast().connectOwner()) {
+                reachOnlyTheFirstShard(rig, jam);
+                rig.old.alter("ALTER TABLE accounts ADD note text");
+                rig.stopAgent();
+                rig.inspectAmendment().refit(false);
+                ofOld.restore("ALTER TABLE public.accounts ADD note text");
+            }
+            ofSecond.restore();
+
+            rig.startAgent().readmit().awaitWaitingOf(1, "missing_part");
+
+            assertThat(rig.old.texts(Names.of(Fixtures.DATASET).template().fill("DELETE FROM ${state}.repairs RETURNING label")))
+                    .containsExactly("{(1),(3)}");
+            assertThat(rig.awaitRoutes().old.texts(ROWS)).containsExactly("4 2");
+        }
+    }
+
     @Test
     void aRiderBringsBackNothingThatWasWrittenOverOrDeletedSince() throws SQLException {
         try (MoveRig rig = split(4)) {

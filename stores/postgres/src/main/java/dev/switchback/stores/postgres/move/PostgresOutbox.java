@@ -245,9 +245,13 @@ public final class PostgresOutbox implements Outbox {
             if (session.hasRelation(datasetShard.names().code() + ".backlogs")) {
                 session.texts(template.render("move/move_deposits#note_untied"), link);
             }
-            session.execute(datasetShard.dedupe(
-                    datasetShard.names().move() + ".outbox",
-                    template.with("link", link).render("move/move_riders#in_one_link")));
+            SqlTemplate ofLink = template.with("link", link);
+            String untied = ofLink.render("move/move_riders#in_one_link");
+            if (session.isTrue(
+                    "SELECT to_regproc(?) IS NOT NULL", datasetShard.names().code() + ".other_moves")) {
+                untied += "\n" + ofLink.render("move/move_riders#in_one_move");
+            }
+            session.execute(datasetShard.dedupe(datasetShard.names().move() + ".outbox", untied));
         }
         compact();
     }

@@ -11,6 +11,7 @@ import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Alteration;
 import dev.switchback.stores.postgres.shard.DatasetShard;
 import dev.switchback.stores.postgres.shard.MisfitList;
+import dev.switchback.stores.postgres.sql.Names;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -49,6 +50,34 @@ record PostgresSiblings(LinkCalls calls) implements Siblings {
     @Override
     public void keepRiders(Parcel riders) {
         calls.run("keep_riders(?, (" + Parcels.ARGUMENT + ").settled::${code}.riders)", calls.link(), riders);
+    }
+
+    @Override
+    public void forEachRidersAfresh(Consumer<Parcel> action) {
+        Names names = calls.datasetShard().names();
+        try (Session session = calls.session()) {
+            if (!session.isTrue("SELECT to_regproc(?) IS NOT NULL", names.code() + ".riders_afresh")) {
+                return;
+            }
+            session.begin("READ ONLY")
+                    .execute(names.template()
+                            .with("columns", Parcels.COLUMNS)
+                            .with("link", calls.link())
+                            .render("move/move_riders#riders_afresh"));
+            List<Parcel> next;
+            do {
+                next = session.plainQuery("FETCH riders", row -> Parcels.read(row, 1));
+                next.forEach(action);
+            } while (!next.isEmpty());
+        }
+    }
+
+    @Override
+    public Optional<String> unsettledRepairs() {
+        return Errors.unlessUndefined(
+                true,
+                () -> calls.call("SELECT ${code}.unsettled_repairs(?)", REASON, calls.link()).getFirst(),
+                Optional::empty);
     }
 
     @Override

@@ -33,13 +33,54 @@ CREATE VIEW ${code}.dropped_origins AS
            AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = to_regclass(relation) AND attname::text COLLATE "default" = name))
    EXCEPT SELECT origin FROM ${code}.added_columns);
 
--- The rows without their values from these dropped columns. A row that has no others is left out.
+-- A dump's restore also gives each table another number, and forgets which columns were dropped before. These are all that the looks have
+-- seen. Until the first drop, a table has the dump's columns, and proven_upto is the last that it was seen to have by then.
+CREATE TABLE ${code}.seen_tables (
+  relation text, origin text, seen_at timestamptz NOT NULL DEFAULT clock_timestamp(), proven_upto integer NOT NULL, has_dropped boolean NOT NULL,
+  PRIMARY KEY (relation, origin));
+
+CREATE VIEW ${code}.present_tables AS
+  SELECT relation, ${origin} AS origin, coalesce(first_dropped - 1, relnatts)::integer AS proven_upto, first_dropped IS NOT NULL AS has_dropped
+  FROM (VALUES ${knownColumns}) t(relation), LATERAL (
+    SELECT c.oid AS attrelid, NULL AS attnum, relnatts, (SELECT min(attnum) FROM pg_attribute WHERE attrelid = c.oid AND attisdropped) AS first_dropped
+    FROM pg_class c WHERE c.oid = to_regclass(relation) OFFSET 0) c;
+
+INSERT INTO ${code}.seen_tables (relation, origin, proven_upto, has_dropped) TABLE ${code}.present_tables;
+
+-- With those, the tables from before a restore since which a column has been dropped. That may have been any column, so a value
+-- from such a table is unproven, but for the names that are known to have outlasted the drop.
+CREATE VIEW ${code}.unusable_origins AS
+  WITH former AS (
+    SELECT s.relation, s.origin, now.has_dropped, now.proven_upto, now.origin AS present,
+           EXISTS (SELECT FROM ${code}.seen_tables later WHERE later.relation = s.relation AND later.seen_at > s.seen_at
+                     AND later.origin <> now.origin AND later.has_dropped) AS had_dropped
+    FROM ${code}.seen_tables s JOIN ${code}.present_tables now ON now.relation = s.relation AND now.origin <> s.origin)
+  TABLE ${code}.dropped_origins
+  UNION
+  SELECT 'unproven ' || origin FROM former WHERE has_dropped OR had_dropped
+  UNION
+  SELECT concat_ws(' ', 'proven', f.origin, attname) FROM former f JOIN pg_attribute ON attrelid = to_regclass(f.relation)
+  WHERE f.has_dropped AND NOT f.had_dropped AND attnum > 0 AND NOT attisdropped
+    AND attnum <= greatest(f.proven_upto, (SELECT proven_upto FROM ${code}.seen_tables WHERE (relation, origin) = (f.relation, f.present)));
+
+-- The rows without their values that these origins rule out. A row that has no others is left out.
 CREATE FUNCTION ${code}.without_dropped(_rows jsonb, _dropped text[]) RETURNS SETOF jsonb LANGUAGE sql IMMUTABLE
 AS $switchback$
   SELECT jsonb_set(r, '{values}', staying) FROM jsonb_array_elements(_rows) r, LATERAL (
-    SELECT (r -> 'values') - ARRAY(SELECT key FROM jsonb_each_text(r -> 'origins') WHERE value = ANY (_dropped))
+    SELECT (r -> 'values') - ARRAY(
+      SELECT key FROM jsonb_each_text(r -> 'origins'), regexp_replace(value, ' [0-9]+$', '') of_table
+      WHERE value = ANY (_dropped) OR 'unproven ' || of_table = ANY (_dropped) AND 'proven ' || of_table || ' ' || key <> ALL (_dropped))
   ) v(staying) WHERE staying <> '{}'
 $switchback$;
+
+-- Saves those of them that may not have been dropped, under that key.
+CREATE FUNCTION ${code}.save_unproven(k ${code}.key, _rows jsonb, _dropped text[], _as text) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  INSERT INTO ${state}.repairs (label, rows)
+  SELECT ${code}.label_of(k), jsonb_build_object('link', ${linkOfK}, _as, r)
+  FROM ${code}.without_dropped(_rows, ARRAY(SELECT o FROM unnest(_dropped) o WHERE NOT starts_with(o, 'unproven '))) r
+  WHERE r IS DISTINCT FROM (SELECT ${code}.without_dropped(jsonb_build_array(r), _dropped));
+END $switchback$;
 
 -- IMMUTABLE has this asked only when its caller is planned. The scans beside its call make that plan depend on the tables.
 CREATE FUNCTION ${code}.has_added_columns_now() RETURNS boolean LANGUAGE plpgsql AS $switchback$
@@ -177,7 +218,7 @@ BEGIN
   FOR _table IN
     SELECT to_regclass(c.relation) AS relation, c.identity,
            jsonb_object_agg((r -> 'identity')::text, r -> 'values') AS returned
-    FROM ${code}.additions_in(_parcel) a, ${code}.without_dropped(a.rows, ARRAY(${droppedColumns})) r, (
+    FROM ${code}.additions_in(_parcel) a, ${code}.without_dropped(a.rows, ARRAY(TABLE ${code}.unusable_origins)) r, (
       SELECT DISTINCT relation, identity FROM ${code}.added_columns,
         LATERAL (SELECT to_regclass(relation) UNION SELECT relid FROM pg_partition_tree(to_regclass(relation))) p(part)
       JOIN pg_attribute ON attrelid = part
@@ -372,13 +413,14 @@ BEGIN
   IF NOT starts_with(_parcel.unfit, '+') OR _parcel.unfit IS NULL THEN
     RETURN;
   END IF;
-  _dropped := ARRAY(TABLE ${code}.dropped_origins);
+  _dropped := ARRAY(TABLE ${code}.unusable_origins);
   FOR _sent IN
     SELECT key, epoch, counter, rows FROM ${code}.additions_in(_parcel) a JOIN unnest(_items) i USING (key)
   LOOP
     _kept := '[]';
     _filled := '{}';
     IF _sent.rows @> '[{"returned": true}]' THEN
+      PERFORM ${code}.save_unproven(_sent.key, _sent.rows, _dropped, 'unproven_values');
       _filled := ARRAY(
         SELECT r ->> 'relation' FROM ${code}.without_dropped(_sent.rows, _dropped) r
         WHERE r -> 'returned' IS NOT NULL AND r ->> 'relation' = ANY (${sharingKeys})
@@ -460,6 +502,7 @@ BEGIN
     FROM ${state}.versions t WHERE ${versionMatches} FOR NO KEY UPDATE;
     IF (SELECT bool_and(${code}.put_added(r, coalesce(_unwritten, _kept.counter = 0)))
         FROM ${code}.without_dropped(_kept.rows, _dropped) r) IS NOT FALSE THEN
+      PERFORM ${code}.save_unproven(k, _kept.rows, _dropped, 'added');
       DELETE FROM ${move}.added t WHERE ${versionMatches};
     END IF;
   END LOOP;
@@ -482,7 +525,21 @@ DO $switchback$ BEGIN
     INSERT INTO ${move}.dropped TABLE gone EXCEPT TABLE ${move}.dropped ON CONFLICT DO NOTHING;
     INSERT INTO ${code}.seen_origins SELECT relation, name, origin FROM ${code}.added_columns EXCEPT TABLE ${code}.seen_origins ON CONFLICT DO NOTHING;
   END IF;
+  IF to_regclass(${codeName} || '.seen_tables') IS NOT NULL THEN
+    INSERT INTO ${code}.seen_tables AS s (relation, origin, proven_upto, has_dropped)
+    SELECT * FROM ${code}.present_tables p WHERE NOT EXISTS (
+      SELECT FROM ${code}.seen_tables WHERE (relation, origin, has_dropped) = (p.relation, p.origin, p.has_dropped) AND proven_upto >= p.proven_upto)
+    ON CONFLICT (relation, origin) DO UPDATE SET proven_upto = greatest(s.proven_upto, excluded.proven_upto), has_dropped = excluded.has_dropped;
+  END IF;
 END $switchback$
+
+-- name: remade_columns
+-- Those of an amendment's columns that this disk has from before they were dropped and added again.
+SELECT format('%s.%I', relation, name) FROM ${code}.added_columns c
+WHERE relation || ' ' || name = ANY (?::text[])
+  AND (origin || ARRAY(SELECT origin FROM ${code}.seen_origins s WHERE (s.relation, s.name) = (c.relation, c.name)
+                         AND origin NOT IN (TABLE ${code}.dropped_origins))) && ?::text[]
+ORDER BY 1
 
 -- name: dropped_columns
 SELECT ${origin} FROM ${state}.state, unnest(tables) relation,

@@ -71,7 +71,7 @@ BEGIN
     _keys[_n] := _next.key;
   END LOOP;
   RETURN CASE WHEN _keys IS NOT NULL
-              THEN ${code}.pack(_link, _keys[:coalesce(${code}.parcelful(_keys), _limit)], NULL) END;
+              THEN ${code}.with_other_moves(_link, ${code}.pack(_link, _keys[:coalesce(${code}.parcelful(_keys), _limit)], NULL)) END;
 END $switchback$;
 
 -- The last statement of a deposit. It passes the fence as a landing does.
@@ -117,6 +117,7 @@ BEGIN
   IF _parcel.size IS NOT NULL THEN
     PERFORM pg_advisory_xact_lock_shared(${carrierLock}), set_config(${landing}, 'on', true), ${code}.lock_link(_link);
     PERFORM ${code}.store_newer(_link, _parcel), ${code}.note_reaches(_parcel);
+    PERFORM ${code}.keep_riders(_link, _parcel.settled::${code}.riders) WHERE starts_with(_parcel.settled, '(');
     PERFORM ${code}.note_sequences(_link, _parcel.sequences::bigint[]) WHERE ${hasSequences};
   END IF;
   RETURN _link IS NOT NULL;

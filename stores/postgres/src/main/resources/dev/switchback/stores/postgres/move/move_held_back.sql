@@ -237,7 +237,7 @@ BEGIN
   ELSIF _fills_newcomers THEN
     PERFORM ${code}.thin_newcomers();
   END IF;
-  PERFORM ${code}.park_added(ARRAY(SELECT ${code}.without_dropped(added, ARRAY(TABLE ${code}.dropped_origins)) FROM ${code}.held_back));
+  PERFORM ${code}.park_added(ARRAY(SELECT ${code}.without_dropped(added, ARRAY(TABLE ${code}.unusable_origins)) FROM ${code}.held_back));
   PERFORM ${code}.put_due_added();
   _ending_loan := ${code}.lend_values(${code}.added_held_back(NULL));
   SET CONSTRAINTS ALL DEFERRED;

@@ -276,7 +276,7 @@ BEGIN
   more := cardinality(_keys) = _limit;
   _spans_links := _keys <> '{}' AND ${linksPerShard} > 1 AND ${code}.spans_links(_link, _oldest);
   IF ${isOld} AND _keys <> '{}' AND NOT (more OR _spans_links) THEN
-    parcel := ${code}.pack_at_once(_link, _keys);
+    parcel := ${code}.with_other_moves(_link, ${code}.pack_at_once(_link, _keys));
     IF (parcel).size IS NOT NULL THEN
       RETURN;
     END IF;
@@ -301,6 +301,7 @@ BEGIN
   ELSIF _keys <> '{}' THEN
     parcel := ${code}.pack(_link, _keys, NULL);
   END IF;
+  parcel := ${code}.with_other_moves(_link, parcel);
 END $switchback$;
 
 -- Losing this in a crash only has the records sent again, so it does not wait for the disk.

@@ -1,10 +1,86 @@
 -- A transaction in the old store may write several links, whose couriers land their parts apart. A restore between two
 -- landings would get only one part back. So each part takes the others along, as riders, which its new shard merely keeps.
 -- A readmit hands them back, and each link stores those of its own that it lacks.
+--
+-- A rider that cannot be stored keeps the link closed, and is named in the table repairs until its records have come by another way.
+-- That is so for one from before an amendment. So it is for another moving dataset's part, of which only some versions ride along.
 
 -- name: functions
 -- What a parcel has as its field settled. Riders that were taken before settled_below have reached their own shards.
 CREATE TYPE ${code}.riders AS (run text, taken_at xid8, settled_below xid8, parcels text);
+
+-- The schemas of the functions of this database's other moves. Another role's could be made to run anything.
+CREATE FUNCTION ${code}.other_moves() RETURNS SETOF text LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  RETURN QUERY
+    SELECT format('%I', n.nspname) FROM pg_proc p JOIN pg_namespace n ON n.oid = p.pronamespace, pg_namespace own
+    WHERE p.proname = 'other_moves' AND starts_with(n.nspname, 'switchbackfn_')
+      AND own.oid = ${codeName}::regnamespace AND n.oid <> own.oid AND n.nspowner = own.nspowner;
+END $switchback$;
+
+-- A part is some of the versions that a transaction wrote in one dataset. This gives one for each of these that is unsettled here.
+CREATE FUNCTION ${code}.unsettled_parts(_xids bigint[]) RETURNS TABLE (writer bigint, part jsonb) LANGUAGE plpgsql STABLE ${pinned} AS $switchback$
+BEGIN
+  RETURN QUERY
+    SELECT x.id, jsonb_build_object('dataset', ${dataset}, 'keys', array_agg(ROW(${keyOfK})::${code}.key)::text,
+                                    'epochs', array_agg(k.epoch)::text, 'counters', array_agg(k.counter)::text)
+    FROM unnest(_xids) x(id), LATERAL (SELECT * FROM ${move}.outbox WHERE xid = x.id AND xid <> 0 LIMIT 100) k GROUP BY x.id;
+END $switchback$;
+
+CREATE FUNCTION ${code}.parts_in_other_moves(_xids bigint[]) RETURNS TABLE (writer bigint, part jsonb) LANGUAGE plpgsql STABLE AS $switchback$
+DECLARE
+  _other text;
+BEGIN
+  FOR _other IN SELECT ${code}.other_moves() LOOP
+    RETURN QUERY EXECUTE format('SELECT * FROM %s.unsettled_parts($1)', _other) USING _xids;
+  END LOOP;
+END $switchback$;
+
+-- No link but this one has an unsettled transaction from before that.
+CREATE FUNCTION ${code}.settled_below(_but_link integer) RETURNS xid8 LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  RETURN least(pg_snapshot_xmax(pg_current_snapshot()),
+               (SELECT ${code}.oldest_poster(link) FROM ${move}.links WHERE link IS DISTINCT FROM _but_link ORDER BY 1 LIMIT 1));
+END $switchback$;
+
+-- What a parcel has as its field settled, if it takes these along. With _of_all, they and their like are the dataset's whole outbox.
+CREATE FUNCTION ${code}.riding(_link integer, _parcels ${code}.parcel[], _of_all boolean) RETURNS text LANGUAGE plpgsql STABLE AS $switchback$
+DECLARE
+  _now xid8 := pg_snapshot_xmax(pg_current_snapshot());
+  _below xid8 := CASE WHEN _of_all THEN _now ELSE ${code}.settled_below(_link) END;
+  _other text;
+BEGIN
+  FOR _other IN SELECT ${code}.other_moves() LOOP
+    EXECUTE format('SELECT least($1, %s.settled_below(NULL))', _other) INTO _below USING _below;
+  END LOOP;
+  RETURN ROW((SELECT token FROM ${code}.running), _now, CASE WHEN NOT EXISTS (SELECT FROM ${move}.links WHERE doubt) THEN _below END,
+             encode(convert_to(_parcels::text, getdatabaseencoding()), 'base64'))::${code}.riders;
+END $switchback$;
+
+CREATE FUNCTION ${code}.parcels_of(_riders text) RETURNS ${code}.parcel[] LANGUAGE sql STABLE AS $switchback$
+  SELECT convert_from(decode(_riders, 'base64'), getdatabaseencoding())::${code}.parcel[]
+$switchback$;
+
+-- Adds a rider for each of the parcel's transactions that is unsettled in another move. It has no stamps, so no link lands it.
+CREATE FUNCTION ${code}.with_other_moves(_link integer, _parcel ${code}.parcel) RETURNS ${code}.parcel LANGUAGE plpgsql STABLE AS $switchback$
+#variable_conflict use_column
+DECLARE
+  _halves ${code}.parcel[];
+BEGIN
+  IF _parcel.size IS NULL OR NOT EXISTS (SELECT FROM ${code}.other_moves()) THEN
+    RETURN _parcel;
+  END IF;
+  _halves := ARRAY(
+    SELECT ROW(0, NULL, NULL, NULL, NULL, jsonb_build_object('taken_back', own.part, 'missing_part', other.part), NULL, NULL, NULL, NULL)::${code}.parcel
+    FROM ${code}.parts_in_other_moves(ARRAY(
+      SELECT DISTINCT e.xid FROM unnest(_parcel.keys::${code}.key[]) k,
+        LATERAL (SELECT xid FROM ${move}.outbox t WHERE link = _link AND ${versionMatches} AND xid + 0 <> 0 OFFSET 0) e)) other,
+      ${code}.unsettled_parts(ARRAY[other.writer]) own);
+  IF _halves <> '{}' THEN
+    _parcel.settled := ${code}.riding(_link, ${code}.parcels_of((_parcel.settled::${code}.riders).parcels) || _halves, false);
+  END IF;
+  RETURN _parcel;
+END $switchback$;
 
 -- Whether an unsettled transaction of this link is unsettled in another too.
 CREATE FUNCTION ${code}.spans_links(_link integer, _oldest xid8) RETURNS boolean LANGUAGE plpgsql STABLE AS $switchback$
@@ -24,13 +100,12 @@ BEGIN
   RETURN CASE WHEN _unfit <> '{}' THEN ${code}.pack(_link, ARRAY(SELECT unnest(_keys) EXCEPT SELECT unnest(_unfit)), NULL) ELSE _parcel END;
 END $switchback$;
 
--- As pack, where the records of other links become riders. With _of_all, these and their like are the whole outbox.
+-- As pack, where the records of other links become riders.
 CREATE FUNCTION ${code}.pack_with_riders(_link integer, _keys ${code}.key[], _of_all boolean) RETURNS ${code}.parcel
 LANGUAGE plpgsql STABLE AS $switchback$
 DECLARE
   _parcel ${code}.parcel;
   _others ${code}.parcel[] := '{}';
-  _now xid8 := pg_snapshot_xmax(pg_current_snapshot());
 BEGIN
   IF ${linksPerShard} > 1 THEN
     _others := ARRAY(
@@ -41,11 +116,7 @@ BEGIN
     RETURN ${code}.pack(_link, _keys, NULL);
   END IF;
   _parcel := ${code}.pack(_link, ARRAY(SELECT ROW(k.*)::${code}.key FROM unnest(_keys) k WHERE ${linkOfK} = _link), NULL);
-  _parcel.settled := ROW(
-    (SELECT token FROM ${code}.running), _now,
-    CASE WHEN EXISTS (SELECT FROM ${move}.links WHERE doubt) THEN NULL WHEN _of_all THEN _now
-         ELSE (SELECT ${code}.oldest_poster(link) FROM ${move}.links WHERE link <> _link ORDER BY 1 LIMIT 1) END,
-    encode(convert_to(_others::text, getdatabaseencoding()), 'base64'));
+  _parcel.settled := ${code}.riding(_link, _others, _of_all);
   RETURN _parcel;
 END $switchback$;
 
@@ -56,6 +127,75 @@ BEGIN
   WHERE link = _link AND _riders.settled_below IS NOT NULL AND (run <> _riders.run OR taken_at < _riders.settled_below);
   INSERT INTO ${move}.riders AS r VALUES (_link, md5(_riders.run || _riders.parcels), _riders.run, _riders.taken_at, _riders.parcels)
   ON CONFLICT (link, digest) DO UPDATE SET taken_at = greatest(r.taken_at, excluded.taken_at);
+  PERFORM ${code}.note_missing_parts(_link, _riders) WHERE ${isOld};
+END $switchback$;
+
+-- For a new shard that may have lost its riders: all that the other links have yet to settle.
+CREATE FUNCTION ${code}.riders_afresh(_link integer) RETURNS SETOF ${code}.parcel LANGUAGE plpgsql STABLE ${pinned} AS $switchback$
+BEGIN
+  IF ${linksPerShard} > 1 AND NOT EXISTS (SELECT FROM ${move}.links WHERE doubt) THEN
+    RETURN QUERY SELECT p.* FROM ${code}.backlog_of_others(_link) page, ${code}.pack_with_riders(_link, page, false) p;
+  END IF;
+END $switchback$;
+
+-- Whether this store may lack one of the part's versions. Once a link has opened again, a later one proves nothing.
+CREATE FUNCTION ${code}.lacks_part(_part jsonb) RETURNS boolean LANGUAGE plpgsql STABLE ${pinned} AS $switchback$
+#variable_conflict use_column
+BEGIN
+  RETURN EXISTS (
+    SELECT FROM unnest((_part ->> 'keys')::${code}.key[], (_part ->> 'epochs')::bigint[], (_part ->> 'counters')::bigint[]) k(${keyNames}, epoch, counter)
+    WHERE NOT ${code}.is_spent(ROW(${keyOfK}), k.epoch, k.counter) AND NOT EXISTS (
+      SELECT FROM ${state}.versions t WHERE ${versionMatches} AND (t.epoch, t.counter) >= (k.epoch, k.counter) AND NOT EXISTS (
+        SELECT FROM ${code}.valid_fences f JOIN ${move}.links l USING (link) WHERE f.slice = ${sliceOfK} AND NOT l.doubt AND t.epoch >= l.admitted_at)));
+END $switchback$;
+
+-- In the old store, before it takes anything back. A disk that has one part of a transaction has them all. It notes even the riders that
+-- it could land, since it may take an amendment before it does, but none from before their link's last readmit.
+CREATE FUNCTION ${code}.note_missing_parts(_link integer, _riders ${code}.riders) RETURNS void LANGUAGE plpgsql ${pinned} AS $switchback$
+BEGIN
+  INSERT INTO ${state}.repairs (label, rows)
+  SELECT own ->> 'keys', missing
+  FROM unnest(${code}.parcels_of(_riders.parcels)) p, LATERAL (
+    SELECT p.records::jsonb || jsonb_build_object('link', _link) WHERE p.stamps IS NULL
+    UNION ALL
+    SELECT jsonb_build_object('link', ${linkOfK}, 'missing_part', jsonb_build_object(
+      'dataset', ${dataset}, 'keys', p.keys, 'epochs', p.epochs, 'counters', p.counters, 'records', p.records))
+    FROM unnest((p.keys::${code}.key[])[:1]) k
+    WHERE (SELECT coalesce(max(m.readmit), 0) FROM ${move}.marks m WHERE m.link = ${linkOfK}) <= ANY ((p.stamps::bigint[])[:${buckets}])) m(missing),
+    coalesce(missing -> 'taken_back', missing -> 'missing_part') own
+  WHERE ${code}.lacks_part(own) AND NOT EXISTS (SELECT FROM ${state}.repairs WHERE label = own ->> 'keys' AND rows = missing);
+END $switchback$;
+
+CREATE FUNCTION ${code}.forget_parts_that_came() RETURNS void LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _noted record;
+  _lacks boolean;
+BEGIN
+  FOR _noted IN
+    SELECT id, part, schema FROM ${state}.repairs, jsonb_extract_path(rows, 'missing_part') part, quote_ident('switchbackfn_' || (part ->> 'dataset')) schema
+    WHERE part ->> 'dataset' = ${dataset} OR schema IN (SELECT ${code}.other_moves()) ORDER BY id
+  LOOP
+    EXECUTE format('SELECT %s.lacks_part($1)', _noted.schema) INTO _lacks USING _noted.part;
+    DELETE FROM ${state}.repairs WHERE id = _noted.id AND NOT _lacks;
+  END LOOP;
+END $switchback$;
+
+-- For the end of a readmit's passes: what an operator must see before the link opens, if anything. Once it has opened, the other
+-- moves could no longer tell that it had their transactions' parts, so they look now.
+CREATE FUNCTION ${code}.unsettled_repairs(_link integer) RETURNS text LANGUAGE plpgsql ${pinned} SET lock_timeout = '2s' AS $switchback$
+DECLARE
+  _schema text;
+BEGIN
+  FOR _schema IN SELECT ${code}.other_moves() UNION SELECT ${codeName}::regnamespace::text ORDER BY 1 LOOP
+    EXECUTE format('SELECT %s.forget_parts_that_came()', _schema);
+  END LOOP;
+  RETURN (
+    SELECT format('the %s store has been restored, and %s; they are named in the rows of %s.repairs that have the key %s: mend what you need, and delete those rows',
+                  CASE WHEN ${isOld} THEN 'old' ELSE 'new' END,
+                  CASE marker WHEN 'missing_part' THEN format('lacks records of %s that were written together with ones that it has taken back', rows -> marker ->> 'dataset')
+                              ELSE 'has been given back values that may belong to a dropped column of the same name' END, ${stateName}, marker)
+    FROM ${state}.repairs, unnest('{missing_part, unproven_values}'::text[]) marker
+    WHERE jsonb_typeof(rows -> marker) = 'object' AND rows -> 'link' = to_jsonb(_link) ORDER BY id LIMIT 1);
 END $switchback$;
 
 -- In the new store: the next that it keeps, in a parcel with no records. There are no more once ends is null.
@@ -68,7 +208,7 @@ END $switchback$;
 
 CREATE FUNCTION ${code}.awaits_riders(_link integer) RETURNS boolean LANGUAGE plpgsql STABLE AS $switchback$
 BEGIN
-  RETURN ${linksPerShard} > 1 AND EXISTS (SELECT FROM ${move}.links WHERE link = _link AND doubt)
+  RETURN EXISTS (SELECT FROM ${move}.links WHERE link = _link AND doubt)
      AND NOT EXISTS (SELECT FROM ${move}.heard JOIN ${code}.running ON run = token WHERE link = _link);
 END $switchback$;
 
@@ -101,7 +241,7 @@ BEGIN
   PERFORM ${code}.require_reconciling(_link, _epoch);
   SELECT p.* INTO _parcel
   FROM (SELECT parcels FROM ${move}.riders WHERE digest = _digest LIMIT 1) r,
-    unnest(convert_from(decode(parcels, 'base64'), getdatabaseencoding())::${code}.parcel[]) p
+    unnest(${code}.parcels_of(parcels)) p
   WHERE CASE WHEN (p.stamps::bigint[])[${buckets} + 1] = ${code}.amendment() THEN
           (SELECT ${linkOfK} FROM unnest(p.keys::${code}.key[]) k LIMIT 1) = _link AND _since <= ANY ((p.stamps::bigint[])[:${buckets}]) END;
   IF NOT FOUND THEN
@@ -124,3 +264,12 @@ END $switchback$;
 -- A condition on an outbox entry. Thinning must not make a transaction seem to have written only one link.
 link = ${link} AND NOT EXISTS (
   SELECT FROM (SELECT xid AS writer FROM ${move}.outbox WHERE link <> ${link} AND xid <> 0) other WHERE writer = xid)
+
+-- name: in_one_move
+-- The same for datasets.
+AND NOT EXISTS (
+  SELECT FROM ${code}.parts_in_other_moves(ARRAY(SELECT DISTINCT xid FROM ${move}.outbox WHERE link = ${link} AND xid <> 0)) WHERE writer = xid)
+
+-- name: riders_afresh
+-- A cursor, since they are of one snapshot, and may be many.
+DECLARE riders CURSOR FOR SELECT ${columns} FROM ${code}.riders_afresh(${link}) parcel

@@ -8,6 +8,7 @@ import dev.switchback.stores.postgres.codegen.blueprint.Blueprint;
 import dev.switchback.stores.postgres.codegen.record.StoreCode;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.Alteration;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Sql;
@@ -15,6 +16,7 @@ import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Fills in move_added.sql, which gives the values in an added column their second copy before {@code amend}. */
 public record AddedCode(Blueprint blueprint) {
@@ -37,13 +39,27 @@ public record AddedCode(Blueprint blueprint) {
         } while (last.isPresent());
     }
 
-    /** The origins of the columns that this shard of a move has dropped from the dataset's tables. */
+    /** The origins of the columns that this shard of a move has dropped from the dataset's tables, or may have. */
     public static List<String> droppedColumns(Session session, Names names, boolean isOld, int shard) {
-        String withNoted = names.code() + ".dropped_origins";
+        return session.texts(Stream.of(".unusable_origins", ".dropped_origins")
+                .map(view -> names.code() + view)
+                .filter(session::hasRelation)
+                .findFirst()
+                .map(view -> "TABLE " + view + " ORDER BY 1")
+                .orElseGet(() -> withOrigin(names.template(), isOld, shard).get("droppedColumns")));
+    }
+
+    /** The amendment's columns that have been dropped and added again since this disk's time, so that it has their dropped values. */
+    public static List<String> remadeColumns(Session session, Names names, Alteration alteration) {
+        if (alteration.droppedColumns().isEmpty() || !session.hasRelation(names.code() + ".seen_origins")) {
+            return List.of();
+        }
+        List<String> amended = alteration.columns().stream()
+                .map(added -> added.table() + " " + added.column().name())
+                .toList();
         return session.texts(
-                session.hasRelation(withNoted)
-                        ? "TABLE " + withNoted + " ORDER BY 1"
-                        : withOrigin(names.template(), isOld, shard).get("droppedColumns"));
+                names.template().render(TEMPLATES + "remade_columns"),
+                Parcels.parameters(amended, alteration.droppedColumns()));
     }
 
     /** The statement that keeps those for a dump. */
