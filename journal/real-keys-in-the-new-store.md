@@ -25,6 +25,10 @@ A real key does hold in a canary, because each store has every acknowledged reco
 - Before release 18 a partitioned table takes no `NOT VALID` key, and keys on its partitions cannot move a row between them. So they are validated, and then joined.
   A store that gets its keys at an upgrade or in a readmit serves with the partitions' keys until that is done.
 
+- Until the keys are joined and in order, a write that sets off one of their actions gets `40001`. It used to succeed where the old store's order refuses it, or get `23514`.
+  A trigger of its own would have been exact, but any new trigger of ours changes the mark by which we notice that ours were off. An action runs as a nested statement, though, and the trigger that marks statements already fires there.
+  `LateKeysTest.aDeleteIsRefusedWhileAReaderKeepsTheKeysOutOfOrder` and the test after it show both cases. A check that comes too early can still give `23503` before any action begins.
+
 ## What is left
 In a canary, records that refer to each other in a circle and land in separate parcels, as a very large transaction's may, can stay misfits until a rollback. Their content is kept meanwhile.
 A move that 0.5 planned is not refused a canary for its keys.

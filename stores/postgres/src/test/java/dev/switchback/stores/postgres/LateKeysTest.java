@@ -66,6 +66,50 @@ class LateKeysTest {
     }
 
     @Test
+    void aDeleteIsRefusedWhileAReaderKeepsTheKeysOutOfOrder() throws SQLException {
+        try (MoveRig rig = new MoveRig("""
+                CREATE TABLE people (id integer PRIMARY KEY, name text);
+                CREATE TABLE claims (id integer PRIMARY KEY, signer integer REFERENCES people,
+                  person integer NOT NULL REFERENCES people ON DELETE CASCADE);
+                INSERT INTO people VALUES (1); INSERT INTO claims VALUES (1, 1, 1)""", Json.MAPPER.readTree("{\"people\": [\"id\"], \"claims\": [\"person\"]}"))) {
+            assertWaitsForAReader(rig, "DELETE FROM people");
+
+            assertRefused(rig, "DELETE FROM people");
+        }
+    }
+
+    @Test
+    void soIsACascadeAcrossPartitionsThatEachHaveAKeyOfTheirOwn() throws SQLException {
+        try (MoveRig rig = MoveRig.ofGroup("""
+                CREATE TABLE people (id integer PRIMARY KEY, name text);
+                CREATE TABLE claims (id integer, person integer REFERENCES people ON UPDATE CASCADE, PRIMARY KEY (id, person)) PARTITION BY LIST (person);
+                CREATE TABLE first_claims PARTITION OF claims FOR VALUES IN (1); CREATE TABLE other_claims PARTITION OF claims DEFAULT;
+                INSERT INTO people VALUES (1); INSERT INTO claims VALUES (1, 1)""")) {
+            assertWaitsForAReader(rig, "UPDATE people SET id = 2");
+
+            Rig.served(rig.wrapped("UPDATE people SET id = 2"));
+            assertBothHave(rig, "SELECT person FROM claims", "2");
+        }
+    }
+
+    /** Has the new store open beside a reader, on a disk that lacks the keys. Returns once they are finished. */
+    private static void assertWaitsForAReader(MoveRig rig, String write) throws SQLException {
+        Database next = rig.start().fill().next.getFirst();
+        Database.Backup withoutKeys = rig.backUp(next);
+        rig.cutOver().stopAgent();
+        withoutKeys.restore();
+
+        try (Connection report = next.connectApplication()) {
+            Database.execute(report, "BEGIN; SELECT FROM people, claims");
+            rig.startAgent().readmit().awaitRoutes().stopAgent();
+
+            assertThatThrownBy(() -> rig.wrapped(write)).hasMessageContaining("cannot act as in the old store");
+            Rig.served(rig.wrapped("UPDATE people SET name = 'c'; DELETE FROM claims WHERE id = 9"));
+        }
+        rig.side(false).fences().finishKeys(Rig.PATIENT);
+    }
+
+    @Test
     void contractValidatesThoseOfADataset() throws SQLException {
         try (MoveRig rig = people().start().fill().cutOver()) {
             rig.contract().release();

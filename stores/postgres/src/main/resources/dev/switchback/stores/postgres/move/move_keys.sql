@@ -65,14 +65,36 @@ BEGIN
   EXECUTE (SELECT coalesce(string_agg(format('ALTER TRIGGER %I ON %s RENAME TO %I;', tgname, parent, wanted), ''), '') FROM ${code}.misplaced_triggers);
 END $switchback$;
 
+-- A constant, so that asking costs nothing.
+CREATE FUNCTION ${code}.has_left_keys() RETURNS boolean LANGUAGE sql STABLE AS 'SELECT false';
+
+CREATE FUNCTION ${code}.note_keys_left() RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  IF EXISTS (TABLE ${code}.unfinished_keys) <> ${code}.has_left_keys() THEN
+    EXECUTE format('CREATE OR REPLACE FUNCTION %s.has_left_keys() RETURNS boolean LANGUAGE sql STABLE AS %L', ${codeName}, 'SELECT ' || (NOT ${code}.has_left_keys()));
+  END IF;
+END $switchback$;
+
+-- Whether the action of one of this table's keys could come out otherwise than in the old store.
+CREATE FUNCTION ${code}.has_unfinished_action(_child regclass, _operation text) RETURNS boolean LANGUAGE sql STABLE AS $switchback$
+  SELECT EXISTS (TABLE ${code}.unfinished_keys) AND EXISTS (
+    SELECT FROM pg_constraint k WHERE conrelid = _child AND contype = 'f'
+      AND CASE _operation WHEN 'DELETE' THEN confdeltype = 'c' WHEN 'UPDATE' THEN confdeltype IN ('n', 'd') OR confupdtype IN ('c', 'n', 'd') END
+      AND (confrelid IN (SELECT parent FROM ${code}.misplaced_triggers)
+           OR _operation = 'UPDATE' AND (pg_partition_root(_child), conname::text) IN (SELECT to_regclass(holder), name FROM ${code}.unjoined_keys)))
+$switchback$;
+
 -- Renaming waits for readers, and a store that is opening must not.
 CREATE FUNCTION ${code}.review_keys() RETURNS void LANGUAGE plpgsql SET lock_timeout = '50ms' AS $switchback$
 BEGIN
-  DELETE FROM ${code}.unfinished_keys;
-  PERFORM ${code}.order_keys();
-  INSERT INTO ${code}.unfinished_keys SELECT FROM ${code}.unjoined_keys LIMIT 1;
-EXCEPTION WHEN lock_not_available THEN
-  INSERT INTO ${code}.unfinished_keys DEFAULT VALUES;
+  BEGIN
+    DELETE FROM ${code}.unfinished_keys;
+    PERFORM ${code}.order_keys();
+    INSERT INTO ${code}.unfinished_keys SELECT FROM ${code}.unjoined_keys LIMIT 1;
+  EXCEPTION WHEN lock_not_available THEN
+    INSERT INTO ${code}.unfinished_keys DEFAULT VALUES;
+  END;
+  PERFORM ${code}.note_keys_left();
 END $switchback$;
 
 CREATE FUNCTION ${code}.note_key_order(_order json) RETURNS void LANGUAGE plpgsql AS $switchback$
@@ -150,7 +172,7 @@ BEGIN
     INSERT INTO ${code}.key_order TABLE ${oldCode}.key_order;
   END IF;
   PERFORM ${code}.note_key_order(nullif(current_setting('switchback.key_order', true), '')::json);
-  PERFORM ${code}.give_keys() WHERE ${code}.needs_keys();
+  PERFORM ${code}.give_keys(), ${code}.review_keys() WHERE ${code}.needs_keys();
 END $switchback$;
 
 -- name: order
@@ -185,6 +207,9 @@ DO $switchback$ BEGIN
            WHERE NOT EXISTS (SELECT FROM pg_partition_tree(to_regclass(holder)) JOIN pg_constraint ON conrelid = relid WHERE conname = name AND NOT convalidated));
   PERFORM ${code}.order_keys();
   DELETE FROM ${code}.unfinished_keys;
+  IF to_regproc(${codeName} || '.note_keys_left') IS NOT NULL THEN
+    PERFORM ${code}.note_keys_left();
+  END IF;
 END $switchback$;
 
 -- name: drop_idle

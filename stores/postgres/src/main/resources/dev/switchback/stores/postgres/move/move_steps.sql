@@ -42,9 +42,16 @@ BEGIN
   RETURN _bytes;
 END $switchback$;
 
--- For a trigger whose condition never holds.
-CREATE FUNCTION ${code}.never_called() RETURNS trigger LANGUAGE plpgsql AS $switchback$
+-- Never for the application's own statement, but as each one begins that a key's action or a trigger runs. A trigger of its own
+-- would count as a change of ours.
+CREATE FUNCTION ${code}.never_called() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $switchback$
 BEGIN
+  IF ${code}.has_left_keys() THEN
+    IF current_setting(${landing}, true) IS DISTINCT FROM 'on' AND ${code}.has_unfinished_action(TG_RELID, TG_OP) THEN
+      RAISE serialization_failure USING HINT = 'Retry it once the transactions that are reading this store have ended. switchback status names them.',
+        MESSAGE = format('switchback: the foreign keys of %s cannot act as in the old store yet', TG_RELID::regclass);
+    END IF;
+  END IF;
   RETURN NULL;
 END $switchback$;
 
@@ -138,8 +145,8 @@ BEGIN
 END $switchback$;
 
 -- name: begins_a_statement
--- A trigger's condition, which never holds. All of a statement's BEFORE triggers precede all of its AFTER triggers.
-(CASE WHEN pg_trigger_depth() = 0 THEN set_config(${statementMark}, gen_random_uuid()::text, true) ELSE '' END IS NULL)
+-- A trigger's condition, which never holds for the application's own statement. All of a statement's BEFORE triggers precede all of its AFTER triggers.
+(CASE WHEN pg_trigger_depth() = 0 THEN set_config(${statementMark}, gen_random_uuid()::text, true) END IS NULL)
 
 -- name: marking_statements
 -- The triggers may be armed again while the functions are still an earlier release's.
