@@ -73,6 +73,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class MoveRig implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
 
+    private final String name;
     final Database old;
     final List<Database> next = new ArrayList<>();
     private final List<Database> oldShards = new ArrayList<>();
@@ -127,12 +128,28 @@ final class MoveRig implements AutoCloseable {
 
     private MoveRig(List<String> schemas, List<TableSpec> tables, Placement placement, String options)
             throws SQLException {
+        this(Fixtures.DATASET, databases(schemas, options), tables, placement);
+    }
+
+    /** Adopts further tables of the old shards as a dataset of their own, with an agent of its own. */
+    MoveRig beside(String dataset, JsonNode tables) {
+        return new MoveRig(dataset, oldShards, Fixtures.dataset(tables).tables(), null);
+    }
+
+    private static List<Database> databases(List<String> schemas, String options) throws SQLException {
+        List<Database> shards = new ArrayList<>();
         for (String schema : schemas) {
-            oldShards.add(new Database(schema, options));
+            shards.add(new Database(schema, options));
         }
+        return shards;
+    }
+
+    private MoveRig(String name, List<Database> shards, List<TableSpec> tables, Placement placement) {
+        this.name = name;
+        oldShards.addAll(shards);
         old = oldShards.getFirst();
         store = new StoreSpec("main", oldShards.stream().map(Database::url).toList());
-        DatasetSpec dataset = new DatasetSpec(Fixtures.DATASET, store.name(), tables, placement);
+        DatasetSpec dataset = new DatasetSpec(name, store.name(), tables, placement);
         slicing = driver.inspect(new Inspection.OfDataset(store, dataset));
         layout = Layout.adopted(LayoutId.addedAt(epoch.next()), dataset);
         authority = layout.id();
@@ -171,7 +188,9 @@ final class MoveRig implements AutoCloseable {
         }
         StoreSpec target =
                 new StoreSpec("next", next.stream().map(Database::url).toList());
-        plan = Fixtures.plan(to, target.name(), placement);
+        plan = Json.MAPPER.treeToValue(
+                Json.MAPPER.<ObjectNode>valueToTree(Fixtures.plan(to, target.name(), placement)).put("dataset", name),
+                Plan.class);
         if (keepsOld) {
             plan = Json.MAPPER.treeToValue(
                     Json.MAPPER.<ObjectNode>valueToTree(plan).put("keep_old_database", true), Plan.class);
@@ -284,7 +303,7 @@ final class MoveRig implements AutoCloseable {
     /** What {@code start} asks before it attaches the new store again. */
     void inspectReattach() {
         driver.requireFit(
-                new Inspection.OfReattach(Fixtures.DATASET, store, move, amendment, null).under(DirectSql.REFUSED));
+                new Inspection.OfReattach(name, store, move, amendment, null).under(DirectSql.REFUSED));
     }
 
     MoveRig attachAgain() {
@@ -378,7 +397,7 @@ final class MoveRig implements AutoCloseable {
 
     /** What a crash of the old server does to it, short of losing anything. */
     void forgetTheOldRun() throws SQLException {
-        old.alter("UPDATE " + Names.of(Fixtures.DATASET).state() + ".boot SET token = 'again', admitted = false");
+        old.alter("UPDATE " + Names.of(name).state() + ".boot SET token = 'again', admitted = false");
         oldRun = "again";
     }
 
@@ -516,7 +535,7 @@ final class MoveRig implements AutoCloseable {
         publish(DatasetOrders.Stage.ACTIVE);
         await(_ -> Stream.of(true, false).map(this::side).allMatch(end -> {
             try (Session session = ((PostgresSide) end).datasetShard().server().brief()) {
-                return !CodeVersion.read(session, Names.of(Fixtures.DATASET)).lacks(amendment);
+                return !CodeVersion.read(session, Names.of(name)).lacks(amendment);
             }
         }));
         return this;
@@ -815,9 +834,9 @@ final class MoveRig implements AutoCloseable {
         await(_ -> entries(old) == entries);
     }
 
-    private static int entries(Database shard) {
+    private int entries(Database shard) {
         try {
-            return shard.texts("SELECT 1 FROM " + Names.of(Fixtures.DATASET).move() + ".outbox")
+            return shard.texts("SELECT 1 FROM " + Names.of(name).move() + ".outbox")
                     .size();
         } catch (SQLException e) {
             throw new IllegalStateException(e);
@@ -843,7 +862,7 @@ final class MoveRig implements AutoCloseable {
     private void draftOrders(DatasetOrders.Stage datasetStage) {
         List<Route> routes = Collections.nCopies(slicing.bucketsPerShard(), new Route(epoch, authority));
         orders = new DatasetOrders(
-                Fixtures.DATASET,
+                name,
                 datasetStage,
                 store,
                 slicing,
