@@ -25,6 +25,7 @@ Filling the table before the disk takes the amendment was weighed, but the membe
 An added column that was dropped and added again has no such text. But the amendment lists the origins of dropped columns, and the disk has one of those alive. It then does not take the amendment until the operator has repeated
 the drop and the add (`RemadeColumns`). Letting the other store's records prevail was weighed, but those lack the uncarried values of every other added column.
 `AddedValuesTest.aDiskFromBeforeAColumnWasMadeAgainWaitsWhileAmendHasYetToCarryIt` shows it.
+That test also found that the later values came back to the old store alone, at a version that the new store had without them. Such a record now gets a further version, and is sent.
 
 ## Later: with no write since the backup
 `app-remade-column-gets-dropped-values` still failed. Its amendment had nothing to send, so both disks had the same marks, neither counted as the earlier one, and nothing was compared.

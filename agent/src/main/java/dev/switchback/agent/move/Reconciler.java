@@ -70,7 +70,8 @@ final class Reconciler {
         ends.old()
                 .side()
                 .siblings()
-                .ifPresent(old -> ends.next().side().siblings().ifPresent(next -> old.forEachRidersAfresh(next::keepRiders)));
+                .ifPresent(old ->
+                        ends.next().side().siblings().ifPresent(next -> old.forEachRidersAfresh(next::keepRiders)));
     }
 
     /** Fails while the store has saved something that it could not take back, until an operator has seen to that. */

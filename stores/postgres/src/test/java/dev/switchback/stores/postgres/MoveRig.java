@@ -189,7 +189,9 @@ final class MoveRig implements AutoCloseable {
         StoreSpec target =
                 new StoreSpec("next", next.stream().map(Database::url).toList());
         plan = Json.MAPPER.treeToValue(
-                Json.MAPPER.<ObjectNode>valueToTree(Fixtures.plan(to, target.name(), placement)).put("dataset", name),
+                Json.MAPPER
+                        .<ObjectNode>valueToTree(Fixtures.plan(to, target.name(), placement))
+                        .put("dataset", name),
                 Plan.class);
         if (keepsOld) {
             plan = Json.MAPPER.treeToValue(
@@ -302,8 +304,7 @@ final class MoveRig implements AutoCloseable {
 
     /** What {@code start} asks before it attaches the new store again. */
     void inspectReattach() {
-        driver.requireFit(
-                new Inspection.OfReattach(name, store, move, amendment, null).under(DirectSql.REFUSED));
+        driver.requireFit(new Inspection.OfReattach(name, store, move, amendment, null).under(DirectSql.REFUSED));
     }
 
     MoveRig attachAgain() {

@@ -115,7 +115,8 @@ class SplitRestoreTest {
 
             rig.startAgent().readmit().awaitWaitingOf(1, "missing_part");
 
-            assertThat(rig.old.texts(Names.of(Fixtures.DATASET).template().fill("DELETE FROM ${state}.repairs RETURNING label")))
+            assertThat(rig.old.texts(
+                            Names.of(Fixtures.DATASET).template().fill("DELETE FROM ${state}.repairs RETURNING label")))
                     .containsExactly("{(1),(3)}");
             assertThat(rig.awaitRoutes().old.texts(ROWS)).containsExactly("4 2");
         }

@@ -76,7 +76,8 @@ record PostgresSiblings(LinkCalls calls) implements Siblings {
     public Optional<String> unsettledRepairs() {
         return Errors.unlessUndefined(
                 true,
-                () -> calls.call("SELECT ${code}.unsettled_repairs(?)", REASON, calls.link()).getFirst(),
+                () -> calls.call("SELECT ${code}.unsettled_repairs(?)", REASON, calls.link())
+                        .getFirst(),
                 Optional::empty);
     }
 

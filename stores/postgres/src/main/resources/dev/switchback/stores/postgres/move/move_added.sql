@@ -394,6 +394,20 @@ BEGIN
   DELETE FROM ${move}.added WHERE rows = '[]';
 END $switchback$;
 
+-- Values that come back to a column which an amendment has put into the record are missing from the other store's record, since it had yet
+-- to be sent them. So the record gets a further version, which the new store's readmit sends, or the old store's courier.
+CREATE FUNCTION ${code}.send_back_amended(k ${code}.key, _rows jsonb) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  IF (SELECT reconciling FROM ${move}.links WHERE link = ${linkOfK}) AND EXISTS (
+    SELECT r ->> 'relation', jsonb_object_keys(r -> 'values') FROM ${code}.without_dropped(_rows, ARRAY(TABLE ${code}.unusable_origins)) r
+    WHERE r -> 'returned' IS NOT NULL
+    EXCEPT SELECT relation, name FROM ${code}.added_columns)
+  THEN
+    PERFORM ${code}.bump(ARRAY[k], 1);
+    PERFORM ${code}.post(ARRAY[k], false) WHERE ${isOld};
+  END IF;
+END $switchback$;
+
 -- Follows the storing of these items of the parcel. Values that have come back to a disk without their column wait for
 -- it, and are saved as well, since it may never be added again.
 CREATE FUNCTION ${code}.keep_added(_parcel ${code}.parcel, _items ${code}.item[]) RETURNS void LANGUAGE plpgsql
@@ -436,6 +450,7 @@ BEGIN
     END LOOP;
     INSERT INTO ${move}.added
     SELECT (_sent.key).*, _sent.epoch, _sent.counter, ${code}.amendment(), _kept WHERE _kept <> '[]';
+    PERFORM ${code}.send_back_amended(_sent.key, _sent.rows) WHERE _kept = '[]' AND _sent.rows @> '[{"returned": true}]';
   END LOOP;
 END $switchback$;
 
