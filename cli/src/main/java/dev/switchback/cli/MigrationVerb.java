@@ -61,14 +61,13 @@ abstract class MigrationVerb extends ChangingVerb {
 
     /** For work that ends in a verdict. Other blockers, such as contract's pending gates, are no failure of it. */
     static ExitCode verdict(MigrationStatus status) {
-        if (isBlockedBy(status, "differences")) {
+        if (isBlockedBy(status, "differences", "misfits")) {
             return ExitCode.DIFFERENCES;
         }
         boolean clean = !status.paused()
                 && !SHORT_OF_A_VERDICT.contains(status.phase())
                 && !isBlockedBy(
                         status,
-                        "misfits",
                         "displaced_writes",
                         "keyless_rows",
                         "view_not_refreshed",

@@ -25,7 +25,7 @@ class WaitingTest extends CliFixture {
     @CsvSource(delimiter = '|', textBlock = """
             start plan.yaml --wait | VERIFIED | | 0
             start plan.yaml --wait | VERIFY | misfits differences | 4
-            start plan.yaml --wait | VERIFY | misfits | 6
+            start plan.yaml --wait | VERIFY | misfits | 4
             start plan.yaml --wait | EXPAND | step_failed | 6
             start plan.yaml --wait | ROLLED_BACK | | 6
             resume split --wait | VERIFY | differences | 4
@@ -226,7 +226,7 @@ class WaitingTest extends CliFixture {
 
     @Test
     void aCommittedStartThatMeetsABlockerDoesNotExitAsARefusal() {
-        controller.on(STATUS, busy(Phase.BACKFILL), atRest(Phase.VERIFY, "misfits"));
+        controller.on(STATUS, busy(Phase.BACKFILL), atRest(Phase.VERIFY, "schema_changed"));
 
         assertThat(run("start plan.yaml --wait").exitCode()).isEqualTo(6);
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.lab.check.Retagging;
 import dev.switchback.lab.history.Snapshot.Layouts;
+import dev.switchback.lab.job.Operator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Nested;
@@ -103,7 +104,9 @@ class AmendIT {
             sql.run("ALTER TYPE mood ADD VALUE 'sad'");
             sql.run("ALTER TABLE employees ALTER added_mood SET DEFAULT 'sad'; REVOKE SELECT ON employees FROM PUBLIC;"
                     + stamping.formatted(2));
-            assertThat(refused("verify").get("schema_changed").message())
+            assertThat(blockersOf(Operator.BLOCKED, "verify", migration)
+                            .get("schema_changed")
+                            .message())
                     .contains("public.mood", "added_mood", "PUBLIC", "stamp()");
             assertThat(refused("cutover").codes()).contains("schema_changed");
 

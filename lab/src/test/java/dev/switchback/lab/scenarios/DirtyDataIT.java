@@ -2,7 +2,6 @@ package dev.switchback.lab.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.switchback.lab.job.Operator;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 
@@ -22,7 +21,7 @@ class DirtyDataIT extends SameNameScenario {
         assertThat(operator.run("plan", plan, "--look-ahead", "5m").output())
                 .contains("20 misfits among 900 records", "one_each", "881");
 
-        operator.expect(Operator.REFUSED, "start", plan, "--wait");
+        operator.expect(DIFFERENCES, "start", plan, "--wait");
         sql.run("UPDATE tickets SET code = 'first ' || id WHERE id BETWEEN 11 AND 20");
         await("those past the ten that stay have cleared", () -> listed() == 10);
         assertThat(refused("cutover").get("misfits").keys()).startsWith("881").endsWith("890");

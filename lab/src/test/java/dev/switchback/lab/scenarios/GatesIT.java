@@ -109,7 +109,7 @@ class GatesIT extends QuillmarkScenario {
         String row = "\"%d\",\"main-\\d\",\"duplicate key [^\"]*\"\"pay_periods_pkey\"\"\"";
         assertThat(operator.run("misfits", "--plan", planFile(), "--csv").output())
                 .containsPattern("key,shard,reason\n" + row.formatted(ANN));
-        assertThat(blockersOf(Operator.REFUSED, "start", planFile(), "--wait")
+        assertThat(blockersOf(DIFFERENCES, "start", planFile(), "--wait")
                         .get("misfits")
                         .keys())
                 .containsExactly(Long.toString(ANN));

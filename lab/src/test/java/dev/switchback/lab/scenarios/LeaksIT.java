@@ -3,7 +3,6 @@ package dev.switchback.lab.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.fleet.FleetInfo;
-import dev.switchback.lab.job.Operator;
 import dev.switchback.lab.load.FleetToken;
 import dev.switchback.protocol.operator.Members;
 import java.io.IOException;
@@ -27,10 +26,10 @@ class LeaksIT extends SearchScenario {
         records.put(ANN, marked(BAD_PAY)).expect(201);
         records.put(BOB, marked(TWICE)).expect(201);
         operator.attempt("plan", firstPlanFile());
-        operator.expect(Operator.REFUSED, "start", firstPlanFile(), "--wait");
+        operator.expect(DIFFERENCES, "start", firstPlanFile(), "--wait");
         String split = cluster.file("split.yaml", examplePlan("quillmark/split-pay-history.yaml"));
         operator.attempt("plan", split);
-        operator.expect(Operator.REFUSED, "start", split, "--wait");
+        operator.expect(DIFFERENCES, "start", split, "--wait");
         refused("cutover");
         lookAround();
 
@@ -57,7 +56,7 @@ class LeaksIT extends SearchScenario {
                 ALTER TABLE employees ENABLE ALWAYS TRIGGER veto""";
         cluster.shards("other").execute(veto);
         records.put(ANN, marked("[]")).expect(201);
-        operator.expect(Operator.REFUSED, "verify", migration);
+        operator.expect(DIFFERENCES, "verify", migration);
         refused("cutover");
         lookAround();
 

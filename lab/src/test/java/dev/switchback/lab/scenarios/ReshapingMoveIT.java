@@ -25,7 +25,9 @@ class ReshapingMoveIT extends MoveScenario {
         sql.run(insert(ANN, PERIOD_TWICE));
         startLoad();
 
-        assertThat(blockersOf(6, "start", planFile(), "--wait").get("misfits").keys())
+        assertThat(blockersOf(DIFFERENCES, "start", planFile(), "--wait")
+                        .get("misfits")
+                        .keys())
                 .containsExactly(Long.toString(ANN));
         records.put(BOB, employee(PERIOD_TWICE)).expect(201);
         awaitStatus(

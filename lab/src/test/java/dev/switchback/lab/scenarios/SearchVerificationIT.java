@@ -3,7 +3,6 @@ package dev.switchback.lab.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.switchback.lab.job.Operator;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.operator.MigrationStatus.Phase;
 import java.util.List;
@@ -157,8 +156,7 @@ class SearchVerificationIT extends SearchScenario {
                 cluster.file("lenient.yaml", firstPlan().replace("{type: double}", "{type: keyword}")),
                 "--wait");
 
-        Blocker misfits =
-                blockersOf(Operator.REFUSED, "start", planFile(), "--wait").get("misfits");
+        Blocker misfits = blockersOf(DIFFERENCES, "start", planFile(), "--wait").get("misfits");
         assertThat(misfits.keys()).containsExactly("" + ANN);
         assertThat(misfits.message()).contains("recent_pay.gross").doesNotContain("secret");
 
