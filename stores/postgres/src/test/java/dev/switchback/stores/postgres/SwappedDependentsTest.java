@@ -95,13 +95,39 @@ class SwappedDependentsTest {
         }
     }
 
-    @Test
-    void aLogThatNobodyMayUpdateBarsNothing() throws SQLException {
-        rig.database.alter(
-                "CREATE TABLE trail AS SELECT 'orders'::regclass; REVOKE UPDATE ON trail FROM CURRENT_USER, clerk");
+    @ParameterizedTest
+    @ValueSource(strings = {
+        "REVOKE UPDATE ON trail FROM CURRENT_USER, clerk",
+        "REVOKE SELECT ON trail FROM CURRENT_USER, clerk",
+        "ALTER TABLE trail ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY"})
+    void aLogThatWeCannotReadOrUpdateBarsPlanAndCutoverUntilItIsDeclared(String barring) throws SQLException {
+        String log = "CREATE TABLE trail AS SELECT 'orders'::regclass;" + barring;
+        rig.database.alter(log);
+        assertThatThrownBy(() -> rig.rehearse(rig.draft(WIDEN))).hasMessageContaining("trail");
+        rig.database.alter("DROP TABLE trail");
+        rig.expand(rig.draft(WIDEN)).copy().verify().database.alter(log);
 
-        assertThat(rig.migrate(rig.draft(WIDEN)).database.texts("SELECT pg_typeof(id) FROM orders"))
-                .containsOnly("bigint");
+        Declaring.asRefused(rig::cutOver, rig.database);
+
+        assertThat(rig.cutOver().database.texts("SELECT pg_typeof(id) FROM orders")).containsOnly("bigint");
+    }
+
+    @Test
+    void aLargeTableAndAnAdoptedOneFollowInTheSwapsOwnTransaction() throws SQLException {
+        String schema = """
+                CREATE TABLE orders (id integer PRIMARY KEY, origin regclass); INSERT INTO orders VALUES (1, 'orders');
+                CREATE TABLE trail AS SELECT 'pg_class'::regclass AS origin FROM generate_series(1, 50000) UNION ALL SELECT 'orders';
+                CREATE FUNCTION under_the_lock() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+                  ASSERT EXISTS (SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND relation = NEW.origin AND mode = 'AccessExclusiveLock');
+                  RETURN NULL; END $$;
+                CREATE TRIGGER locked AFTER UPDATE ON orders FOR EACH ROW WHEN (OLD.origin <> NEW.origin) EXECUTE FUNCTION under_the_lock();
+                CREATE TRIGGER locked AFTER UPDATE ON trail FOR EACH ROW WHEN (OLD.origin <> NEW.origin) EXECUTE FUNCTION under_the_lock()""";
+        String stored = "SELECT origin::text FROM orders UNION SELECT origin::text FROM trail";
+        try (Rig own = new Rig(schema, Json.MAPPER.readTree("{\"orders\": [\"id\"]}")).adopt()) {
+            assertThat(own.migrate(own.draft(WIDEN)).database.texts(stored)).containsOnly("orders", "pg_class");
+            assertThat(own.rollBack().database.texts(stored)).containsOnly("orders", "pg_class");
+            assertThat(own.verify().cutOver().discard().database.texts(stored)).containsOnly("orders", "pg_class");
+        }
     }
 
     @Test

@@ -2,8 +2,10 @@ package dev.switchback.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.switchback.protocol.Json;
+import dev.switchback.protocol.ProblemException;
 import dev.switchback.stores.api.StoreException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -60,6 +62,26 @@ class SwappedRightsTest {
 
         assertThatThrownBy(() -> rig.rehearse(rig.draft(WIDEN)))
                 .hasMessageContaining("application has passed on a right");
+    }
+
+    @Test
+    void aSwapBackWaitsUntilWeCanActAsAGrantorWhoseRevokeThenWorks() throws SQLException {
+        Database database = rig.migrate(rig.draft(WIDEN)).database;
+        String manager = "manager_of_" + database.texts("SELECT current_database()").getFirst();
+        database.alterAsSuperuser("""
+                CREATE ROLE %1$s; GRANT SELECT ON orders TO %1$s WITH GRANT OPTION;
+                SET ROLE %1$s; GRANT SELECT ON orders TO application; RESET ROLE""".formatted(manager));
+
+        String advice = catchThrowableOfType(ProblemException.class, rig::rollBack).problem().blockers().getFirst().next();
+        assertThat(advice).startsWith("run GRANT " + manager + " TO ");
+        assertThat(database.texts("SELECT DISTINCT authority FROM switchback_things.fences")).containsExactly("1");
+
+        database.alterAsSuperuser(advice.substring("run ".length(), advice.indexOf(';')));
+        rig.rollBack();
+        assertThat(database.texts("SELECT pg_typeof(id) FROM orders")).containsOnly("integer");
+        database.write("TABLE orders");
+        database.alterAsSuperuser("SET ROLE " + manager + "; REVOKE SELECT ON orders FROM application; RESET ROLE");
+        assertDenied("TABLE orders");
     }
 
     @Test

@@ -140,6 +140,7 @@ record NameSwap(DatasetShard datasetShard, DatasetOrders orders, LockAttempt att
                 tellIndexes,
                 template.render("shard/swap#settle"),
                 code.seal(),
+                script.lastWrites(),
                 spent.setAside(session),
                 renames));
         commit(session, swap, locked, statements, (expansion.swapped() ? onTheWayBack(attempt) : attempt).patience());

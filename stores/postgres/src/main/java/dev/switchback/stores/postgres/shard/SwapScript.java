@@ -35,8 +35,11 @@ final class SwapScript {
 
     private final Map<String, String> originals = new HashMap<>();
 
-    /** {@code handover} holds once the statements have run. */
-    record Written(String statements, Handover handover) {}
+    /**
+     * @param lastWrites they write adopted tables, so they come once our triggers are whole again
+     * @param handover holds once the statements have run
+     */
+    record Written(String statements, String lastWrites, Handover handover) {}
 
     private SwapScript(TableSwap swap, Names names) {
         this.swap = swap;
@@ -66,7 +69,7 @@ final class SwapScript {
     static Written of(TableSwap swap, Names names) {
         Definitions qualifying = new Definitions(swap.session(), List.of(), List.of());
         SwapScript script = new SwapScript(swap, names);
-        Written written = new Written(script.takeOff() + script.tradePlaces() + script.putOn(), script.handover());
+        Written written = new Written(script.takeOff() + script.tradePlaces() + script.putOn(), script.inUsersZone(script.followNumbers(true)), script.handover());
         qualifying.restoreSearchPath();
         return written;
     }
@@ -133,14 +136,21 @@ final class SwapScript {
         script.add(ofEachPair(Replacement.SCOPE.render("shard/swap#publications")));
         script.add(UnvalidatedKeys.remember(names, swap));
         script.add(swap.rights().passOn(session));
-        String usersCode = Sql.lines(swap.storedNumbers(), each -> each.follow(names)) + "\n"
-                + Sql.lines(swap.views(), TableSwap.View::fill);
-        if (!usersCode.isBlank()) {
-            script.add(names.template().with("statements", usersCode).render("shard/swap_dependents#in_users_zone"));
-        }
+        script.add(inUsersZone(followNumbers(false) + "\n" + Sql.lines(swap.views(), TableSwap.View::fill)));
         // Last, because the statements above may need them.
         swap.namedRelations().forEach(relation -> script.add(Replacement.ownersRights(session, relation, relation)));
         return Sql.script(script);
+    }
+
+    private String followNumbers(boolean inAdoptedTables) {
+        return StoredNumbers.follow(
+                swap.storedNumbers().stream().filter(each -> each.isAdopted() == inAdoptedTables).toList());
+    }
+
+    private String inUsersZone(String usersCode) {
+        return usersCode.isBlank()
+                ? ""
+                : names.template().with("statements", usersCode).render("shard/swap_dependents#in_users_zone");
     }
 
     /** Whether it goes with the name. The rest stays with its table. */

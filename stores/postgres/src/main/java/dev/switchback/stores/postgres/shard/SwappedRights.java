@@ -37,9 +37,11 @@ record SwappedRights(List<String> relations) {
                         .render("shard/swap_rights#require_same");
     }
 
-    /** In words, the grantors in whose name we cannot grant. */
-    List<String> beyondReach(Session session) {
-        return session.texts(template().render("shard/swap_rights#beyond_reach"));
+    /** In words, a role in whose name we cannot grant, and the statements that would let us. */
+    record Grantor(String fact, String mend) {}
+
+    List<Grantor> beyondReach(Session session) {
+        return session.records(template().render("shard/swap_rights#beyond_reach"), Grantor.class);
     }
 
     /** Statements that grant again what others than the owner have granted. They come after the owner's. */

@@ -136,7 +136,9 @@ record TableSwap(
         // Read afresh, because only now can nobody add to what hangs on the tables.
         TableSwapCheck locked = TableSwapCheck.of(session, datasetShard.names(), expansion.replacements(), expansion);
         locked.require();
-        session.execute(SwapScript.of(locked.tableSwap(), datasetShard.names()).statements());
+        SwapScript.Written script = SwapScript.of(locked.tableSwap(), datasetShard.names());
+        // This dataset's triggers are gone by now, and another's are whole.
+        session.execute(script.statements() + "\n" + script.lastWrites());
     }
 
     private List<String> withNeighbours(List<String> tables) {

@@ -40,7 +40,7 @@ public record TableSwapCheck(TableSwap tableSwap, Expansion expansion) {
         }
     }
 
-    /** It only reads the catalog. */
+    /** It changes nothing, and locks no table that swaps. */
     List<Blocker> blockers() {
         List<Blocker> blockers = new ArrayList<>();
         Object tables = Replacement.oldTables(tableSwap.replacements());
@@ -56,15 +56,14 @@ public record TableSwapCheck(TableSwap tableSwap, Expansion expansion) {
                         CODE,
                         fact + ", so Switchback's role could not point it at the other table",
                         "make that role a member of the owner's, and let both CREATE in the schema")));
-        if (!expansion.swapped()) {
-            tableSwap
-                    .rights()
-                    .beyondReach(session())
-                    .forEach(fact -> blockers.add(Blocker.of(
-                            CODE,
-                            fact + ", and Switchback's role could not grant that again in its name",
-                            "make Switchback's role a member of that one, or have the owner grant the right instead")));
-        }
+        tableSwap
+                .rights()
+                .beyondReach(session())
+                .forEach(grantor -> blockers.add(Blocker.of(
+                        CODE,
+                        grantor.fact() + ", and Switchback's role could not grant that again in its name",
+                        "run " + grantor.mend() + " or have the owner grant the right instead")));
+        blockers.addAll(StoredNumbers.beyondReach(session(), tableSwap.namedRelations()));
         for (Replacement each : tableSwap.replacements()) {
             each.ask(session(), "clashes").forEach(fact -> blockers.add(Blocker.of(CODE, fact, "change it in create")));
             blockers.addAll(session()
@@ -254,6 +253,14 @@ public record TableSwapCheck(TableSwap tableSwap, Expansion expansion) {
                                                             + " to " + other.definition(),
                                                     "check that no ON CONFLICT names the old columns, and that nothing needs the old rule")));
         }
+        tableSwap.storedNumbers().stream()
+                .filter(StoredNumbers::isLarge)
+                .flatMap(each -> each.holders().stream())
+                .distinct()
+                .forEach(holder -> remarks.warn(
+                        "long_swap",
+                        swap + " keeps its lock while it goes through " + holder + ", whose rows may hold a table's number",
+                        "index that column" + StoredNumbers.orDeclare(List.of(holder))));
         if (!tableSwap.views().isEmpty()) {
             remarks.note(swap + " makes these views again: " + Sql.list(tableSwap.views(), TableSwap.View::name) + ".");
         }

@@ -64,49 +64,63 @@ WHERE p.oid >= 16384 AND lanispl AND nspname !~ ${ours} AND pg_has_role(proowner
   AND EXISTS (SELECT FROM pg_class WHERE oid = ANY (?::text[]::regclass[]) AND strpos(lower(prosrc), lower(relname)) > 0)
 ORDER BY p.oid
 
+-- name: number_columns
+-- The columns that can hold a relation's number, unless their table, or the one that it is a partition of, is declared to need none.
+SELECT c.oid::regclass AS holder, attname, attnum, format_type(atttypid, -1) AS type, typcategory = 'A' AS is_array,
+       base = ANY ('{regclass, regclass[]}'::regtype[]) AS is_regclass, relnamespace,
+       has_schema_privilege(relnamespace, 'USAGE') AND has_column_privilege(c.oid, attnum, 'SELECT') AS is_readable
+FROM pg_attribute JOIN pg_class c ON c.oid = attrelid JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_type t ON t.oid = atttypid,
+     coalesce(nullif(typbasetype, 0), t.oid) base
+WHERE base = ANY ('{regclass, regclass[], oid, oid[]}'::regtype[]) AND attrelid >= 16384 AND attnum > 0 AND attgenerated = ''
+  AND relkind = 'r' AND relpersistence <> 't' AND nspname !~ '^(pg_|switchback[a-z]*_)'
+  AND strpos(concat(obj_description(c.oid, 'pg_class'), obj_description(pg_partition_root(c.oid), 'pg_class')), ${stays}) = 0
+
+-- name: hidden_numbers
+-- An oid that we cannot read is not asked about, since most are large objects'.
+SELECT DISTINCT coalesce(pg_partition_root(holder), holder)::text AS holder,
+       CASE WHEN is_readable THEN 'let that role bypass its row security'
+            ELSE format('run GRANT USAGE ON SCHEMA %s TO %I; GRANT SELECT, UPDATE ON %s TO %2$I;', relnamespace::regnamespace, current_user, holder) END AS mend
+FROM (${columns}) c WHERE is_regclass AND (NOT is_readable OR row_security_active(holder)) ORDER BY 1
+
 -- name: stored_numbers
 -- Statements that give the rows which hold a relation's number that of its namesake. Tables whose keys may join such columns change
--- in one statement. A large table must not keep the lock, and our triggers are not whole under it.
+-- in one statement.
 WITH named AS (SELECT id FROM unnest(?::text[]::regclass[]) id),
-holding AS (
-  SELECT c.oid::regclass AS holder, attname, format_type(atttypid, -1) AS type, typcategory = 'A' AS is_array,
-         base = 'regclass'::regtype AND EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND indisunique AND attnum = ANY (indkey)) AS is_list,
-         EXISTS (SELECT FROM pg_constraint WHERE contype = 'f' AND (conrelid = c.oid AND attnum = ANY (conkey)
-                                                                 OR confrelid = c.oid AND attnum = ANY (confkey))) AS is_keyed,
-         pg_relation_size(c.oid) > 1 << 20 AS is_large,
-         EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname LIKE '%switchback\_%') AS is_adopted
-  FROM pg_attribute JOIN pg_class c ON c.oid = attrelid JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_type t ON t.oid = atttypid,
-       coalesce(nullif(typbasetype, 0), t.oid) base
-  WHERE base = ANY ('{regclass, regclass[], oid, oid[]}'::regtype[]) AND attrelid >= 16384 AND attnum > 0 AND attgenerated = ''
-    AND relkind = 'r' AND relpersistence <> 't' AND nspname !~ ${ours}
-    AND has_schema_privilege(n.oid, 'USAGE') AND has_column_privilege(c.oid, attnum, 'SELECT')),
 each_table AS (
-  SELECT id, holder, bool_or(is_list) AS is_list, bool_or(is_keyed) AS is_keyed, bool_or(is_large OR is_adopted) AS later,
+  SELECT id, holder, bool_and(has_column_privilege(holder, attnum, 'UPDATE')) AS is_writable,
+         bool_or(EXISTS (SELECT FROM pg_constraint WHERE contype = 'f' AND (conrelid = holder AND attnum = ANY (conkey)
+                                                                         OR confrelid = holder AND attnum = ANY (confkey)))) AS is_keyed,
          string_agg(format(CASE WHEN is_array THEN '%I = array_replace(%1$I::oid[], %2$s::oid, %3$L::regclass::oid)::%4$s'
                                 ELSE '%I = CASE %1$I::oid WHEN %2$s::oid THEN %3$L::regclass::oid ELSE %1$I::oid END::%4$s' END,
                            attname, id::oid, id, type), ', ') AS assignments,
          string_agg(format(CASE WHEN is_array THEN '%s::oid = ANY (%I::oid[])' ELSE '%s::oid = %I' END, id::oid, attname), ' OR ') AS holds
-  FROM named, holding
-  WHERE is_list OR NOT EXISTS (SELECT FROM pg_largeobject_metadata WHERE oid = id)
+  FROM named, (${columns}) c
+  WHERE is_readable AND (is_regclass OR NOT EXISTS (SELECT FROM pg_largeobject_metadata WHERE oid = id))
+    -- A table that swaps is updated under its name, so its successor must have the column.
+    AND (holder NOT IN (TABLE named) OR EXISTS (
+      SELECT FROM pg_class waiting JOIN pg_attribute a ON a.attrelid = waiting.oid AND a.attname = c.attname
+      WHERE waiting.relname = (SELECT relname FROM pg_class WHERE oid = holder) AND waiting.relnamespace::regnamespace::text ~ '^"?switchbacknew_'))
   GROUP BY id, holder)
-SELECT id AS relation, string_agg(holder::text, ', ') AS holders, bool_or(is_list) AS is_list, bool_or(later) AS later,
-       format('IF %s THEN EXECUTE %L; END IF;', string_agg(format('EXISTS (SELECT FROM ONLY %s WHERE %s)', holder, holds), ' OR '),
-              'WITH ' || string_agg(format('t%s AS (UPDATE ONLY %s SET %s WHERE %s)', holder::oid, holder, assignments, holds), ', ') || ' SELECT') AS update
+SELECT id AS relation, array_agg(holder::text) AS holders,
+       bool_or(EXISTS (SELECT FROM pg_trigger WHERE tgrelid = holder AND tgname LIKE '%switchback\_%')) AS is_adopted,
+       sum(pg_relation_size(holder)) > 32 << 20 AS is_large,
+       string_agg(format('EXISTS (SELECT FROM ONLY %s WHERE %s)', holder, holds), ' OR ') AS holds,
+       'WITH ' || string_agg(format('t%s AS (UPDATE ONLY %s SET %s WHERE %s)', holder::oid, holder, assignments, holds), ', ') || ' SELECT' AS update,
+       string_agg(format('GRANT UPDATE ON %s TO %I;', holder, current_user), ' ') FILTER (WHERE NOT is_writable) AS grant
 FROM each_table GROUP BY id, CASE WHEN NOT is_keyed THEN holder END
 
--- name: unless_refused
+-- name: follow
 BEGIN
   ${update}
 EXCEPTION
   WHEN lock_not_available OR transaction_rollback THEN
     RAISE;
   WHEN OTHERS THEN
-    RAISE LOG 'switchback: % still holds the earlier number of %: %', ${holders}, ${relation}, SQLERRM;
+    IF ${mayBeClosed} AND SQLSTATE = '55000' THEN
+      RETURN;
+    END IF;
+    RAISE SQLSTATE 'SB409' USING MESSAGE = format('%s (%s); %s', ${stranded}, SQLSTATE, ${wayOn});
 END
-
--- name: remember
--- No constraint has a name that is so long.
-INSERT INTO ${state}.unvalidated VALUES (${holders}, 'the stored numbers of a table that has given its name to another table', ${statement});
 
 -- name: in_users_zone
 SELECT set_config('switchback.own_zone', current_setting('TimeZone'), true);

@@ -9,24 +9,26 @@ FROM unnest(${relations}) listed JOIN pg_class c ON c.oid = to_regclass(listed),
 
 -- name: passed_on
 -- Only its grantor can revoke such a right, and only that role can grant it again.
-SELECT *, has_schema_privilege(grantor, relnamespace, 'USAGE') AND pg_has_role(session_user, grantor,
-            CASE WHEN current_setting('server_version_num')::integer >= 160000 THEN 'SET' ELSE 'MEMBER' END) AS within_reach
-FROM (${held}) h WHERE grantor <> relowner AND grantee <> relowner
+SELECT * FROM (${held}) h WHERE grantor <> relowner AND grantee <> relowner
 
 -- name: beyond_reach
-SELECT DISTINCT format('%s has passed on a right on %s', grantor::regrole, id::regclass) FROM (${passedOn}) p
-WHERE NOT within_reach ORDER BY 1
+SELECT DISTINCT format('%s has passed on a right on %s', grantor::regrole, id::regclass) AS fact, mend
+FROM (${passedOn}) p, concat_ws(' ',
+  CASE WHEN NOT pg_has_role(session_user, grantor, CASE WHEN current_setting('server_version_num')::integer >= 160000 THEN 'SET' ELSE 'MEMBER' END)
+       THEN format('GRANT %s TO %I;', grantor::regrole, session_user) END,
+  CASE WHEN NOT has_schema_privilege(grantor, relnamespace, 'USAGE')
+       THEN format('GRANT USAGE ON SCHEMA %s TO %s;', relnamespace::regnamespace, grantor::regrole) END) mend
+WHERE mend <> '' ORDER BY 1
 
 -- name: pass_on
--- Each after the grant option that it rests on. A rollback must end, so there the owner stands in for a grantor that is beyond reach.
+-- Each after the grant option that it rests on.
 WITH RECURSIVE held AS (${held}),
 chain(id, role, privilege_type, depth) AS (
   SELECT id, relowner, privilege_type, 0 FROM held
   UNION
   SELECT id, grantee, privilege_type, depth + 1 FROM chain JOIN held USING (id, privilege_type)
   WHERE grantor = role AND is_grantable AND depth < 100)
-SELECT CASE WHEN within_reach THEN format('SET LOCAL ROLE %s; %s SELECT set_config(''role'', %L, true);',
-                                          grantor::regrole, statement, current_setting('role')) ELSE statement END
+SELECT format('SET LOCAL ROLE %s; %s SELECT set_config(''role'', %L, true);', grantor::regrole, statement, current_setting('role'))
 FROM (${passedOn}) p,
      format('GRANT %s%s ON %s TO %s%s;', privilege_type, ' (' || quote_ident(name) || ')', id::regclass,
             CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END,
