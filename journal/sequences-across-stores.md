@@ -1,4 +1,6 @@
 # Sequences across stores
+[One rule for sequences](one-rule-for-sequences.md) has since replaced the loans, and left blocks only where several stores draw.
+
 ## Problem
 No value may be given out twice, across any number of handoffs. In one database both layouts share a sequence. Two stores cannot, and a
 sequence belongs to a shard, while authority belongs to a slice.

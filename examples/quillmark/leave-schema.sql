@@ -16,3 +16,5 @@ CREATE INDEX leave_requests_by_day ON leave_requests (first_day);
 
 -- Each shard numbers its requests in a range of its own.
 SELECT setval(pg_get_serial_sequence('leave_requests', 'id'), :shard * 1000000000::bigint + 1, false);
+-- When the shards are merged, the numbers go on above all of those ranges. The applications only store and compare them.
+COMMENT ON SEQUENCE leave_requests_id_seq IS 'switchback: any value will do';

@@ -1,6 +1,7 @@
 # Plans of moves. Each case overrides fields of the base.
 #   schema, setup, on_shard, as_superuser   SQL for the old shards
 #   in_new, in_first_new, new_options       SQL for the new shards, and the options of their databases
+#   may_jump                                whether the sequences are declared so; by default, if it gives a number of shards
 #   to, placement                           the plan; without them, every table moves as it is
 base:
   dataset: {things: [id], parts: [thing_id]}

@@ -44,6 +44,7 @@ public final class Courier {
     private final OutboxVacuum outboxVacuum;
     private final Freight freight;
     private final Express express;
+    private final Runnable tellCeilings;
     private volatile boolean backlog;
     private volatile boolean hasMetBulk;
     private volatile long takeDueNanos = System.nanoTime();
@@ -52,7 +53,15 @@ public final class Courier {
     /** @param fence records it in the sender, and says whether that has it */
     private record Suspension(Epoch epoch, BooleanSupplier fence) {}
 
-    Courier(Outbox sender, Outbox receiver, String receiverName, Executor threads, Express express) {
+    /** @param tellCeilings tells the receiver how far the sender's sequences have come */
+    Courier(
+            Outbox sender,
+            Outbox receiver,
+            String receiverName,
+            Executor threads,
+            Express express,
+            Runnable tellCeilings) {
+        this.tellCeilings = tellCeilings;
         this.express = express;
         this.sender = sender;
         this.receiver = receiver;
@@ -155,6 +164,12 @@ public final class Courier {
         if (parcel.size() > 0) {
             round.deliver(() -> {
                 receiver.land(parcel);
+                return new Done();
+            });
+        }
+        if (taken.owesCeilings()) {
+            round.deliver(() -> {
+                tellCeilings.run();
                 return new Done();
             });
         }

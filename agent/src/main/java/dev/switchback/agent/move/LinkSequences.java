@@ -1,9 +1,11 @@
 package dev.switchback.agent.move;
 
+import dev.switchback.protocol.Epoch;
+import dev.switchback.stores.api.Side;
 import dev.switchback.stores.api.Standing;
 import java.time.Duration;
 
-/** Tells a link's new store of the values that were drawn or set with no record written. */
+/** Keeps each store of a link told of a ceiling above what the other has drawn, and passes sequences on at a handoff. */
 final class LinkSequences {
     private static final Duration BETWEEN = Duration.ofSeconds(1);
 
@@ -15,6 +17,20 @@ final class LinkSequences {
         this.ends = ends;
     }
 
+    static void tell(Side from, Side to) {
+        from.sequences()
+                .ifPresent(drawing -> drawing.offer().ifPresent(ceilings -> {
+                    to.sequences().orElseThrow().note(ceilings);
+                    drawing.grant(ceilings);
+                }));
+    }
+
+    static void pass(Side from, Side to, Epoch handoff) {
+        from.sequences()
+                .flatMap(giver -> giver.giveUp(handoff))
+                .ifPresent(places -> to.sequences().orElseThrow().takeUp(handoff, places));
+    }
+
     void seen(Standing ofOld) {
         hasAny = ofOld.hasSequences();
     }
@@ -24,14 +40,6 @@ final class LinkSequences {
             return;
         }
         dueNanos = System.nanoTime() + BETWEEN.toNanos();
-        // Until its readmit has ended, the old store may be a restored one whose sequences are behind.
-        ends.next()
-                .fences()
-                .read()
-                .ifPresent(ofNew -> ends.old()
-                        .fences()
-                        .read()
-                        .filter(ofOld -> ofOld.valid() && !ofOld.reconciling() && !ofOld.alone())
-                        .ifPresent(ofOld -> ends.next().side().tendSequences(ofNew, ofOld)));
+        ends.both().forEach(end -> tell(end.side(), ends.other(end).side()));
     }
 }

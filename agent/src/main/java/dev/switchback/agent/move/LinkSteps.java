@@ -168,10 +168,7 @@ final class LinkSteps {
     }
 
     private void passSequences(End from, Epoch handoff) {
-        from.side()
-                .sequenceLoans()
-                .ifPresent(giver ->
-                        ends.other(from).side().sequenceLoans().orElseThrow().takeUp(handoff, giver.giveUp(handoff)));
+        LinkSequences.pass(from.side(), ends.other(from).side(), handoff);
     }
 
     private void readmit(Standing before, Standing newBefore, boolean contracting) throws InterruptedException {
@@ -266,6 +263,9 @@ final class LinkSteps {
         if (contracting) {
             next.fences().takeOverRules(locks);
             old.side().shutOutReaders();
+        }
+        if (isEmpty(owedTo(next, ofNew)) != isEmpty(owedTo(old, ofOld))) {
+            passSequences(isEmpty(owedTo(next, ofNew)) ? next : old, epoch);
         }
         open(next.fences(), owedTo(next, ofNew), contracting ? Fences.Occasion.CONTRACT : Fences.Occasion.READMIT);
         open(old.fences(), owedTo(old, ofOld), Fences.Occasion.READMIT);

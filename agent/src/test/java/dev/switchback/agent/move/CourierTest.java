@@ -35,7 +35,7 @@ class CourierTest {
     private final BlockingQueue<Call> calls = new LinkedBlockingQueue<>();
     private final Express express = new Express(new Distance(1), PATIENCE, Thread.ofVirtual()::start);
     private final Courier courier =
-            new Courier(new Scripted(), new Scripted(), "leave-0", Thread.ofVirtual()::start, express);
+            new Courier(new Scripted(), new Scripted(), "leave-0", Thread.ofVirtual()::start, express, () -> {});
 
     private record Call(String name, CompletableFuture<Object> answer) {}
 
@@ -64,7 +64,7 @@ class CourierTest {
         carry(first, taken(true));
         carry(
                 expect("take [[7], [8]]"),
-                new Outbox.Taken(Epoch.NONE, false, false, List.of(), true, SOME, 1, false, Set.of()));
+                new Outbox.Taken(Epoch.NONE, false, false, List.of(), true, SOME, 1, false, Set.of(), false));
 
         var _ = expect("take [[8]]");
         assertThat(fitted).isCompleted();
@@ -80,7 +80,7 @@ class CourierTest {
         carry(first, taken(true));
         carry(
                 expect("take [[7], [8]]"),
-                new Outbox.Taken(Epoch.NONE, false, false, List.of(), true, SOME, 2, true, Set.copyOf(KEY)));
+                new Outbox.Taken(Epoch.NONE, false, false, List.of(), true, SOME, 2, true, Set.copyOf(KEY), false));
         expect("land deposited").complete(SOME);
         expect("clear").complete(true);
 
@@ -143,8 +143,8 @@ class CourierTest {
                 Thread.startVirtualThread(work);
             }
         };
-        Courier stuck = new Courier(new Scripted(), refusing, "leave-0", depositsInLine, express);
-        var bulk = new Outbox.Taken(Epoch.NONE, false, false, List.of(), true, NONE, 0, true, Set.of());
+        Courier stuck = new Courier(new Scripted(), refusing, "leave-0", depositsInLine, express, () -> {});
+        var bulk = new Outbox.Taken(Epoch.NONE, false, false, List.of(), true, NONE, 0, true, Set.of(), false);
 
         var _ = stuck.settle(PATIENCE);
         var progress = stuck.outage().progress();

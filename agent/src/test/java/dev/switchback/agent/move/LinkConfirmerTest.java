@@ -46,7 +46,8 @@ class LinkConfirmerTest {
                 mirror,
                 "leave-0",
                 Thread.ofPlatform().daemon()::start,
-                new Express(new Distance(1), Duration.ZERO, Runnable::run));
+                new Express(new Distance(1), Duration.ZERO, Runnable::run),
+                () -> {});
         Ends ends =
                 new Ends(0, new End("main-0", LAYOUT, null, null, null, null, null), null, courier, null, null, null);
         try {

@@ -27,7 +27,7 @@ class ViewRefreshesTest {
         Outbox outbox = fake(Outbox.class, Map.of("take", _ -> nothing, "clear", _ -> true, "land", _ -> true));
         Express express = new Express(new Distance(1), Duration.ZERO, Runnable::run);
         Courier courier =
-                new Courier(outbox, outbox, "next", Thread.ofPlatform().daemon()::start, express);
+                new Courier(outbox, outbox, "next", Thread.ofPlatform().daemon()::start, express, () -> {});
         Seals seals = fake(
                 Seals.class, Map.of("look", _ -> new Seals.InFlight(Epoch.NONE, List.of(Epoch.NONE), List.of(), 0)));
         Ends ends = new Ends(0, end("old", 1), end("next", 0), courier, null, new Resolver("old", null, seals), null);

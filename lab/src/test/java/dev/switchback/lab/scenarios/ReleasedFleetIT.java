@@ -72,6 +72,7 @@ class ReleasedFleetIT {
             if (functions < FIRST_TO_GO_ON) {
                 expectGivenBack(operator, "extract-leave");
                 assertThat(leave.list()).containsExactlyInAnyOrderElementsOf(listed(stored, "leave_requests"));
+                declareThatIdsMayJump(rig, "leave_requests", "leave_comments");
                 start(rig, "extract-leave", "leave_requests", "to: {store: leave}\ndirect_sql: allow");
                 operator.run("cutover", "extract-leave");
             }
@@ -131,6 +132,7 @@ class ReleasedFleetIT {
             Operator operator = new Operator(rig.fleetFolder());
             if (functions < FIRST_TO_GO_ON) {
                 expectGivenBack(operator, "move-shop");
+                declareThatIdsMayJump(rig, "customers", "orders", "payments");
                 start(rig, "move-shop", "shop", "to: {store: other}");
                 operator.run("cutover", "move-shop");
             }
@@ -203,6 +205,12 @@ class ReleasedFleetIT {
             return status.phase() == Phase.DETACHED && !status.busy();
         });
         assertThat(operator.status(move).notes()).anyMatch(note -> note.contains("0.5 or an earlier one began it"));
+    }
+
+    private static void declareThatIdsMayJump(Rig rig, String... tables) {
+        for (String table : tables) {
+            rig.shards().execute("COMMENT ON SEQUENCE " + table + "_id_seq IS 'switchback: any value will do'");
+        }
     }
 
     private static void start(Rig rig, String move, String dataset, String rest) throws IOException {

@@ -1,7 +1,11 @@
 package dev.switchback.lab.scenarios;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.switchback.lab.history.Snapshot.Layouts;
+import dev.switchback.lab.job.Operator;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Nested;
@@ -54,6 +58,51 @@ class RollingUpgradeIT {
         @Test
         void inTheWindow() {
             upgradeTablesInTheWindow(this, Side.NEW.server, Side.OLD.server);
+        }
+    }
+
+    @Nested
+    class OfAWholeDatabase extends PortScenario {
+        @Override
+        boolean beginsAsEarlierRelease() {
+            return true;
+        }
+
+        @Test
+        void idsThatWereOnLoanGoOn() {
+            store(Side.OLD).execute("CREATE TABLE bills (id serial PRIMARY KEY)");
+            operator.run(
+                    "adopt",
+                    cluster.file("dataset.yaml", "{dataset: " + DATASET + ", store: main, group: all}"),
+                    "--wait");
+            startMove();
+            handOver();
+            assertThat(insert()).isEqualTo(1);
+
+            for (String role : List.of("controller", "agent", "router")) {
+                cluster.fleet().processes().stream()
+                        .filter(node -> node.role().equals(role))
+                        .forEach(node -> {
+                            cluster.stop(node.name());
+                            cluster.restartWhatIsDown();
+                        });
+            }
+            operator.use(Operator.Program.THIS_BUILD);
+            run("verify", "--wait");
+
+            assertThat(insert()).isEqualTo(2);
+            handOver();
+            assertThat(insert()).isEqualTo(3);
+            handOver();
+            port().sum("SELECT setval('bills_id_seq', 1500000000)");
+            cluster.kill(Side.NEW.server);
+            run("rollback", "--detach");
+            assertThat(insert()).as("above the cap that 0.6 gave it").isBetween(1_500_000_001L, 1_500_002_000L);
+            cluster.restartWhatIsDown();
+        }
+
+        private long insert() {
+            return port().sum("INSERT INTO bills DEFAULT VALUES RETURNING id");
         }
     }
 

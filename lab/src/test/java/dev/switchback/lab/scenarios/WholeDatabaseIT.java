@@ -14,6 +14,7 @@ class WholeDatabaseIT extends PortScenario {
     @Test
     void noTransactionFailsAtAHandoffAndNoneIsLostWithTheNewServer() {
         pgbench(store(Side.OLD), "--initialize", "--foreign-keys").report();
+        store(Side.OLD).execute("CREATE SEQUENCE drawn; CREATE SEQUENCE reset START 700000");
         operator.run(
                 "adopt", cluster.file("dataset.yaml", "{dataset: " + DATASET + ", store: main, group: all}"), "--wait");
         Pgbench clients =
@@ -27,8 +28,12 @@ class WholeDatabaseIT extends PortScenario {
         }
         run("verify", "--wait");
         long acknowledged = clients.stop();
+        port().sum("SELECT setval('reset', 1)");
+        long drawn = port().sum("SELECT max(nextval('drawn')) FROM generate_series(1, 50000)");
         cluster.kill(Side.NEW.server);
         run("rollback", "--detach");
+        assertThat(port().sum("SELECT nextval('reset')")).isBetween(2L, 2_000L);
+        assertThat(port().sum("SELECT nextval('drawn')")).isBetween(drawn + 1, drawn + 2_000);
         pgbench(port(), "--no-vacuum", "--transactions=5").report();
         cluster.restartWhatIsDown();
 

@@ -19,7 +19,6 @@ import dev.switchback.stores.api.MaterializedViews;
 import dev.switchback.stores.api.Outbox;
 import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.api.Seals;
-import dev.switchback.stores.api.SequenceLoans;
 import dev.switchback.stores.api.Shard;
 import dev.switchback.stores.api.Side;
 import dev.switchback.stores.api.SideLook;
@@ -196,11 +195,6 @@ record MemorySide(MemoryServer server, int shardIndex, int number, boolean isOld
     public Basis basis() {
         disk();
         return new Basis(fingerprint());
-    }
-
-    @Override
-    public Optional<SequenceLoans> sequenceLoans() {
-        return Optional.empty();
     }
 
     @Override

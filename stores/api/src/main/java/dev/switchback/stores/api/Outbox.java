@@ -22,6 +22,7 @@ public interface Outbox {
      * @param firstCovered how many of the keys that were to go first, from their start, it leaves nothing out for, but the held
      * @param bulk the backlog has more than a parcel can hold that belongs together, and goes by a {@link Deposit}
      * @param held those of the keys that were to go first that must wait until it is committed
+     * @param owesCeilings a sequence has been drawn from or set, and the parcel does not tell of that; see {@link Sequences}
      */
     record Taken(
             Epoch admittedAt,
@@ -32,13 +33,14 @@ public interface Outbox {
             Parcel parcel,
             int firstCovered,
             boolean bulk,
-            Set<List<String>> held) {
+            Set<List<String>> held,
+            boolean owesCeilings) {
 
         public static final int ALL = Integer.MAX_VALUE;
 
         public Taken(
                 Epoch admittedAt, boolean reconciling, boolean alone, List<Epoch> epochs, boolean more, Parcel parcel) {
-            this(admittedAt, reconciling, alone, epochs, more, parcel, ALL, false, Set.of());
+            this(admittedAt, reconciling, alone, epochs, more, parcel, ALL, false, Set.of(), false);
         }
     }
 

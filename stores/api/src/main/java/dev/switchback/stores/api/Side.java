@@ -42,8 +42,10 @@ public interface Side {
     /** Present only if they move too, as with a whole database. */
     Optional<MaterializedViews> materializedViews();
 
-    /** Present only if all that draws from the sequences changes hands at once, as with a whole database. */
-    Optional<SequenceLoans> sequenceLoans();
+    /** Present only if the move has any. */
+    default Optional<Sequences> sequences() {
+        return Optional.empty();
+    }
 
     /** A digest of each table that moves with the database, and whose rows are not carried. */
     default Map<String, String> uncarriedRows() {
@@ -54,9 +56,6 @@ public interface Side {
     default Optional<Loads> loads() {
         return Optional.empty();
     }
-
-    /** In the new store: notes where the old one's sequences stood after {@code own} was read, and keeps its own apart from them. */
-    default void tendSequences(Standing own, Standing ofOld) {}
 
     /** Of the old store. */
     Decisions decisions();

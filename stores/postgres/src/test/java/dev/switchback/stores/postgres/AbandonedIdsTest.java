@@ -11,7 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
-/** The ids that both stores give out, over moves that come to nothing. */
+/** The ids that both stores give out, from blocks of their own, over moves that come to nothing. */
 class AbandonedIdsTest {
     private static final JsonNode TABLES = Json.MAPPER.readTree("{\"things\": [\"id\"]}");
     private static final String INSERT = "INSERT INTO things (name) VALUES ('new')";
@@ -86,7 +86,8 @@ class AbandonedIdsTest {
 
     private static String schema(String type) {
         return "CREATE TABLE things (id " + type
-                + " PRIMARY KEY, name text); GRANT USAGE ON things_id_seq TO application;" + INSERT + ";";
+                + " PRIMARY KEY, name text); GRANT USAGE ON things_id_seq TO application;"
+                + "COMMENT ON SEQUENCE things_id_seq IS 'switchback: any value will do';" + INSERT + ";";
     }
 
     /** Gives the last of them. */

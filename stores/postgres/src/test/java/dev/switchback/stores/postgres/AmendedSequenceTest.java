@@ -37,16 +37,17 @@ class AmendedSequenceTest {
     }
 
     @Test
-    void andAFormatOfOneThatHasJumpedUntilItIsDeclaredToFit() throws SQLException {
+    void butAFormatOfOneThatChangesHandsNeedsNoDeclaration() throws SQLException {
         try (MoveRig rig = new MoveRig(
                         "CREATE TABLE bills (id bigserial PRIMARY KEY, number text)",
                         Json.MAPPER.readTree("{\"bills\": [\"id\"]}"))
                 .start()
                 .fill()) {
-            rig.old.alter(
-                    "ALTER TABLE bills ALTER number SET DEFAULT to_char(nextval('bills_id_seq'), 'FM000000000000')");
-            Declaring.asRefused(rig.awaitFault("schema_changed")::inspectAmendment, rig.old);
-            assertThat(rig.amend().faults()).isEmpty();
+            rig.old.alter("ALTER TABLE bills ALTER number SET DEFAULT to_char(nextval('bills_id_seq'), 'FM0000')");
+
+            assertThat(rig.awaitFault("schema_changed").amend().faults()).isEmpty();
+            assertThat(rig.verify().cutOver().next.getFirst().texts("SELECT nextval('bills_id_seq')"))
+                    .containsExactly("1");
         }
     }
 }

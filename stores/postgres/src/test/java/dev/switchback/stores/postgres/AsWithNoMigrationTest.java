@@ -63,7 +63,6 @@ class AsWithNoMigrationTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void aSequenceCanBeSetFarAhead() throws SQLException {
         try (MoveRig rig = new MoveRig(SCHEMA, TABLES).start().fill()) {
             assertThatCode(() -> rig.old.alter("SELECT setval('items_id_seq', 1500000000)"))
@@ -124,7 +123,6 @@ class AsWithNoMigrationTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void aMovesIdsGoOnWhereTheyWere() throws SQLException {
         try (MoveRig rig = new MoveRig(SCHEMA, TABLES).start().fill().cutOver()) {
             assertThat(rig.next.getFirst().texts("SELECT nextval('items_id_seq')"))

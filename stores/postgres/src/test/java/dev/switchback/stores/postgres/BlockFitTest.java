@@ -25,7 +25,8 @@ class BlockFitTest {
             throws SQLException {
         ObjectNode spec =
                 (ObjectNode) Json.MAPPER.readTree("{\"dataset\": {\"things\": [\"id\"], \"parts\": [\"id\"]}}");
-        spec.put("schema", "CREATE TABLE things " + things + "; CREATE TABLE parts (id " + type + " PRIMARY KEY);");
+        spec.put("may_jump", true)
+                .put("schema", "CREATE TABLE things " + things + "; CREATE TABLE parts (id " + type + " PRIMARY KEY);");
         try (PlanningRig rig = new PlanningRig(spec)) {
             assertThatThrownBy(rig::plan).hasMessageContaining(named);
 
@@ -40,7 +41,7 @@ class BlockFitTest {
     @Test
     void eachParentsRangesMustHaveRoom() throws SQLException {
         ObjectNode spec = (ObjectNode) Json.MAPPER.readTree("{\"dataset\": {\"things\": [\"id\", \"year\"]}}");
-        spec.put("schema", """
+        spec.put("may_jump", true).put("schema", """
                 CREATE TABLE things (id bigserial, year integer, PRIMARY KEY (id, year)) PARTITION BY RANGE (year);
                 CREATE TABLE early PARTITION OF things FOR VALUES FROM (0) TO (1) PARTITION BY RANGE (id);
                 CREATE TABLE late PARTITION OF things FOR VALUES FROM (1) TO (2) PARTITION BY RANGE (id);
@@ -62,8 +63,13 @@ class BlockFitTest {
                 CREATE TABLE years (id int PRIMARY KEY) PARTITION BY RANGE (id);
                 CREATE TABLE recent PARTITION OF years FOR VALUES FROM (0) TO (3000);
                 CREATE TABLE shops (id bigserial PRIMARY KEY); CREATE TABLE tills (shop smallint REFERENCES shops)""")) {
-            assertThat(rig.start().old.texts("SELECT sequencename FROM pg_sequences WHERE max_value < 1e9"))
-                    .containsExactly("shops_id_seq");
+            assertThat(
+                            rig.start()
+                                    .next
+                                    .getFirst()
+                                    .texts(
+                                            "SELECT (nextval('accounts_id_seq') > 1e9) || ' ' || (nextval('shops_id_seq') < 32767)"))
+                    .containsExactly("true true");
         }
     }
 
@@ -92,7 +98,8 @@ class BlockFitTest {
             assertThatThrownBy(rig::plan).hasMessageContaining("things_id_seq");
 
             for (Database shard : rig.old) {
-                shard.alter("COMMENT ON SEQUENCE things_id_seq IS 'switchback: any shard will do'");
+                shard.alter(
+                        "COMMENT ON SEQUENCE things_id_seq IS 'switchback: any shard will do, switchback: any value will do'");
             }
             rig.plan();
         }

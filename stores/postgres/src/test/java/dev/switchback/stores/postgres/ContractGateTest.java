@@ -17,7 +17,7 @@ import tools.jackson.databind.node.ObjectNode;
 class ContractGateTest {
     private static final JsonNode TABLES = Json.MAPPER.readTree("{\"items\": [\"id\"]}");
     private static final String SCHEMA = """
-            CREATE SEQUENCE ids;
+            CREATE SEQUENCE ids; COMMENT ON SEQUENCE ids IS 'switchback: any value will do';
             CREATE TABLE items (id integer PRIMARY KEY DEFAULT nextval('ids'), code text);
             CREATE TABLE sales (id integer PRIMARY KEY DEFAULT nextval('ids'), items integer);
             GRANT USAGE ON ids TO application;

@@ -16,6 +16,15 @@ final class Declaring {
         asAdvised(catchThrowableOfType(ProblemException.class, step).problem().blockers(), database);
     }
 
+    static void thatSequencesMayJump(Database database) throws SQLException {
+        database.alterAsSuperuser("""
+                DO $$ DECLARE id regclass; BEGIN
+                  FOR id IN SELECT seqrelid FROM pg_sequence WHERE seqrelid::regclass::text !~ '^switchback' LOOP
+                    EXECUTE format('COMMENT ON SEQUENCE %s IS %L', id, concat_ws(' ', obj_description(id, 'pg_class'), 'switchback: any value will do'));
+                  END LOOP;
+                END $$""");
+    }
+
     static void asAdvised(List<Blocker> blockers, Database database) throws SQLException {
         for (Blocker blocker : blockers) {
             database.alter(blocker.next().substring(blocker.next().indexOf("COMMENT ON ")));

@@ -64,7 +64,7 @@ class MovePlanTest {
     @ParameterizedTest
     @MethodSource("remarks")
     void whatDoesNotGoAsItIsIsNamed(JsonNode spec) throws Exception {
-        try (PlanningRig rig = new PlanningRig(spec)) {
+        try (PlanningRig rig = new PlanningRig(((ObjectNode) spec).put("may_jump", true))) {
             PlanPreview preview = rig.plan();
             List<String> warnings =
                     preview.warnings().stream().map(Blocker::message).toList();

@@ -39,6 +39,8 @@ class OwnParcelTest {
     @ValueSource(booleans = {false, true})
     void eachKindOfWriteLandsOnceAndIsJournalledInBothStores(boolean withParts) throws SQLException {
         move("", withParts, false).stopAgent();
+        // Above the ceiling that the mirror has, so that only a parcel can tell of it.
+        authority().alter("SELECT setval('boxes_serial_seq', 1000)");
         String parts = withParts ? ", \"parts\": [{\"n\": 1}, {\"n\": 2}]" : "";
         OwnParcel overtaken = write(Kind.PATCH, "1", "{\"price\": 1.1}");
         List<OwnParcel> parcels = List.of(
@@ -61,7 +63,7 @@ class OwnParcelTest {
             assertThat(store.texts(sql("SELECT (unnest(keys::${code}.key[])).k1 FROM ${move}.journal")))
                     .containsExactlyInAnyOrder("1", "2", "3", ODD_KEY);
         }
-        assertThat(mirror().texts(sql("SELECT peer_sequences[1] FROM ${move}.links")))
+        assertThat(mirror().texts(sql("SELECT peer_sequences[1][1] FROM ${move}.links")))
                 .isEqualTo(authority().texts("SELECT serial FROM boxes WHERE label = ''"));
     }
 

@@ -56,6 +56,9 @@ final class PlanningRig implements AutoCloseable {
                     + text("setup")
                     + spec.path("on_shard").path(shard).asString("")));
             old.getLast().alterAsSuperuser(text("as_superuser"));
+            if (spec.path("may_jump").asBoolean(spec.has("old_shards") || spec.has("new_shards"))) {
+                Declaring.thatSequencesMayJump(old.getLast());
+            }
         }
         for (int shard = 0; shard < spec.path("new_shards").asInt(1); shard++) {
             next.add(new Database(text("in_new") + (shard == 0 ? text("in_first_new") : ""), text("new_options")));

@@ -534,7 +534,7 @@ class SealTest {
         assertThat(commit("INSERT INTO accounts DEFAULT VALUES")).isEqualTo(Verdict.Yes.CONFIRMED);
 
         assertThat(rig.old.texts(
-                        NAMES.fill("SELECT peer_sequences[1] >= (SELECT max(id) FROM accounts) FROM ${move}.links")))
+                        NAMES.fill("SELECT peer_sequences[1][1] >= (SELECT max(id) FROM accounts) FROM ${move}.links")))
                 .containsExactly("t");
     }
 

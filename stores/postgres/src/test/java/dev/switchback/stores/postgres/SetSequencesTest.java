@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.stores.postgres.sql.Names;
@@ -9,7 +10,9 @@ import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.ThrowingConsumer;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Where the application sets a sequence, it stays, whichever store serves. */
 class SetSequencesTest {
@@ -43,60 +46,99 @@ class SetSequencesTest {
     @Test
     void aDatasetsIdsDoNotRepeatAfterAResetToTheHighest() throws SQLException {
         try (MoveRig rig = dataset().start().fill().cutOver()) {
-            String reset = "SELECT setval('jobs_id_seq', max(id) + 1, false) FROM jobs WHERE id < 100";
-            rig.next.getFirst().alter(reset);
-            assertThat(List.of(insert(rig), insert(rig.rollBack()))).containsExactly(10L, 11L);
-            assertThat(insert(rig.verify().cutOver())).isGreaterThan(1_000_000_000);
+            String reset = "SELECT setval('jobs_id_seq', max(id) + 1, false) FROM jobs";
+            Rig.served(rig.wrapped(reset));
+            assertThat(List.of(
+                            insert(rig),
+                            insert(rig.rollBack()),
+                            insert(rig.verify().cutOver())))
+                    .containsExactly(10L, 11L, 12L);
 
-            rig.next.getFirst().alter(reset);
+            Rig.served(rig.wrapped(reset));
             insert(rig);
-            assertThat(rig.detach().old.texts("SELECT nextval('jobs_id_seq')")).containsExactly("13");
+            assertThat(draw(rig.detach().old)).isBetween(14L, 1_200L);
         }
     }
 
-    @Test
-    void aNewShardOfSeveralGoesBackToItsOwnValues() throws SQLException {
+    @ParameterizedTest
+    @ValueSource(strings = {"9", "2000000000"})
+    void aNewShardOfSeveralRefusesAValueThatIsNotItsOwn(String value) throws SQLException {
         try (MoveRig rig = dataset()) {
-            rig.old.alter("COMMENT ON SEQUENCE jobs_id_seq IS 'switchback: any shard will do'");
-            rig.start(Json.MAPPER.createObjectNode(), 2, null).fill().cutOver();
-            rig.next.getFirst().alter("SELECT setval('jobs_id_seq', 9)");
-            rig.next.getLast().alter("SELECT setval('jobs_id_seq', 2000000000)");
-
-            awaitTrue(rig, rig.next.getFirst(), "SELECT last_value > 1e9 AND last_value % 2 = 0 FROM jobs_id_seq");
-            awaitTrue(rig, rig.next.getLast(), "SELECT last_value > 2e9 AND last_value % 2 = 1 FROM jobs_id_seq");
-        }
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void aNewShardOfSeveralRestartsAtALowId() throws SQLException {
-        try (MoveRig rig = dataset()) {
-            rig.old.alter("COMMENT ON SEQUENCE jobs_id_seq IS 'switchback: any shard will do'");
+            rig.old.alter(
+                    "COMMENT ON SEQUENCE jobs_id_seq IS 'switchback: any shard will do, switchback: any value will do'");
             rig.start(Json.MAPPER.createObjectNode(), 2, null).fill().cutOver().stopAgent();
-            rig.next.getFirst().alter("ALTER SEQUENCE jobs_id_seq RESTART");
+            Database second = rig.next.getLast();
+            long given = Long.parseLong(second.texts("SELECT max(nextval('jobs_id_seq')) FROM generate_series(1, 50)")
+                    .getFirst());
 
-            assertThat(rig.next.getFirst().texts("SELECT nextval('jobs_id_seq') <= 2"))
-                    .containsExactly("t");
+            try (HeldSession setting = held(rig, second).run("SELECT setval('jobs_id_seq', " + value + ")");
+                    HeldSession drawing = held(rig, second).run("SELECT nextval('jobs_id_seq')")) {
+                assertThatThrownBy(setting::seal)
+                        .hasMessageContaining("public.jobs_id_seq was set to numbers that another");
+                assertThatThrownBy(drawing::seal).hasFieldOrPropertyWithValue("SQLState", "40001");
+            }
+
+            assertThat(Long.parseLong(
+                            second.texts("SELECT nextval('jobs_id_seq')").getFirst()))
+                    .isGreaterThan(given)
+                    .isOdd();
         }
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void aValueThatIsSetOutlastsARestartOfTheNewStore() throws SQLException {
-        try (MoveRig rig = dataset().start().fill().cutOver()) {
-            insert(rig);
-            Database next = rig.next.getFirst();
-            next.alter("SELECT setval('jobs_id_seq', 50)");
+    void itsRestartGoesToItsOwnFirstValue() throws SQLException {
+        try (MoveRig rig = dataset()) {
+            rig.old.alter(
+                    "COMMENT ON SEQUENCE jobs_id_seq IS 'switchback: any shard will do, switchback: any value will do'");
+            rig.start(Json.MAPPER.createObjectNode(), 2, null).fill().cutOver().stopAgent();
+            String next = "SELECT nextval('jobs_id_seq')";
+            List<String> first = rig.next.getLast().texts(next);
+            rig.next.getLast().alter("ALTER SEQUENCE jobs_id_seq RESTART");
 
-            assertThat(rig.restore(rig.backUp(next)).next.getFirst().texts("SELECT nextval('jobs_id_seq')"))
-                    .containsExactly("51");
+            assertThat(rig.next.getLast().texts(next)).isEqualTo(first);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"50, restart", "50, restore", "50, detach", "5000000000, restore", "5000000000, detach"})
+    void aValueThatIsSetOutlastsTheNewStore(long value, String failure) throws SQLException {
+        try (MoveRig rig = dataset()) {
+            rig.old.alter("SELECT setval('jobs_id_seq', 700000)");
+            Database next = rig.start().fill().cutOver().next.getFirst();
+            Database.Backup before = rig.backUp(next);
+            rig.stopAgent();
+            Rig.served(rig.wrapped("SELECT setval('jobs_id_seq', " + value + ")"));
+
+            if (failure.equals("detach")) {
+                rig.beginDetach(false).startAgent().awaitRoutes();
+            } else {
+                (failure.equals("restore") ? before : next.backUp()).restore();
+                rig.startAgent().readmit().awaitRoutes();
+            }
+
+            assertThat(draw(failure.equals("detach") ? rig.old : next)).isBetween(value + 1, value + 1_200);
+        }
+    }
+
+    @Test
+    void andOneThatAWriterSetsOutlastsTheOldStore() throws SQLException {
+        try (MoveRig rig = dataset()) {
+            rig.old.alter("SELECT setval('jobs_id_seq', 700000)");
+            Database.Backup before = rig.start().fill().backUp(rig.old);
+            assertThat(insert(rig)).isEqualTo(700_001);
+            Rig.served(rig.wrapped(Names.of(Fixtures.DATASET)
+                    .template()
+                    .fill("DELETE FROM jobs WHERE id > 9; SELECT setval('jobs_id_seq', 9), ${sql}.before_commit()")));
+
+            assertThat(insert(rig.restore(before))).isBetween(10L, 1_200L);
         }
     }
 
     @Test
     void aListOfTablesGoesOnWithNoGapUnlessATableThatStaysDrawsToo() throws SQLException {
         String shared =
-                "CREATE SEQUENCE no; ALTER TABLE jobs ADD no bigint DEFAULT nextval('no'); CREATE TABLE stays (no int8 DEFAULT nextval('no'))";
+                "CREATE SEQUENCE no; ALTER TABLE jobs ADD no bigint DEFAULT nextval('no'); CREATE TABLE stays (no int8 DEFAULT nextval('no'));"
+                        + "COMMENT ON SEQUENCE no IS 'switchback: any value will do'";
         try (MoveRig rig = MoveRig.ofGroup(JOBS + shared, "jobs").start().fill().cutOver()) {
             assertThat(rig.next.getFirst().texts("SELECT nextval('jobs_id_seq') || ' ' || (nextval('no') > 1e9)"))
                     .containsExactly("10 true");
@@ -112,10 +154,7 @@ class SetSequencesTest {
         try (MoveRig rig = dataset().start().fill()) {
             Database.Backup before = rig.backUp(rig.old);
             rig.old.alter("SELECT nextval('jobs_id_seq')");
-            awaitTrue(
-                    rig,
-                    rig.next.getFirst(),
-                    Names.of(Fixtures.DATASET).template().fill("SELECT peer_sequences = '{10}' FROM ${move}.links"));
+            awaitCeiling(rig, 10);
 
             assertThat(insert(rig.restore(before))).isGreaterThan(10);
         }
@@ -127,7 +166,6 @@ class SetSequencesTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void norWhenAColdCopyTookItsPlace() throws Throwable {
         assertUntoldValueIsSkipped(_ -> {});
     }
@@ -135,10 +173,7 @@ class SetSequencesTest {
     private static void assertUntoldValueIsSkipped(ThrowingConsumer<Database> starting) throws Throwable {
         try (MoveRig rig = dataset().start().fill()) {
             Database.Backup before = rig.backUp(rig.old);
-            awaitTrue(
-                    rig,
-                    rig.next.getFirst(),
-                    Names.of(Fixtures.DATASET).template().fill("SELECT peer_sequences = '{9}' FROM ${move}.links"));
+            awaitCeiling(rig, 9);
             rig.stopAgent();
             assertThat(rig.old.texts("SELECT nextval('jobs_id_seq')")).containsExactly("10");
             before.restore();
@@ -173,11 +208,12 @@ class SetSequencesTest {
     }
 
     @Test
-    void aSequenceThatAnyoneMayUseIsNotLent() throws SQLException {
+    void aSequenceThatAnyoneMayUseStaysWhereItIsInTheOldStore() throws SQLException {
         try (MoveRig rig = MoveRig.ofGroup(JOBS + """
                 CREATE SEQUENCE no; ALTER TABLE jobs ADD no bigint DEFAULT nextval('no');
                 CREATE FUNCTION draw() RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN RETURN nextval('jobs_id_seq'); END $$;
-                COMMENT ON SEQUENCE jobs_id_seq IS 'switchback: any value will do'""", "jobs")) {
+                COMMENT ON SEQUENCE jobs_id_seq IS 'switchback: any value will do';
+                COMMENT ON SEQUENCE no IS 'switchback: any value will do'""", "jobs")) {
             assertThat(rig.start().fill().cutOver().old.texts("SELECT nextval('no') || ' ' || draw()"))
                     .containsExactly("10 10");
         }
@@ -192,7 +228,21 @@ class SetSequencesTest {
         return Long.parseLong(rig.old.texts("SELECT max(id) FROM jobs").getFirst());
     }
 
-    private static void awaitTrue(MoveRig rig, Database store, String query) {
+    private static long draw(Database store) throws SQLException {
+        return Long.parseLong(store.texts("SELECT nextval('jobs_id_seq')").getFirst());
+    }
+
+    private static HeldSession held(MoveRig rig, Database shard) throws SQLException {
+        return new HeldSession(shard, shard.connectApplication(), link -> rig.side(link, true));
+    }
+
+    private static void awaitCeiling(MoveRig rig, long place) {
+        String query = "SELECT peer_sequences[1][1] > " + place + " FROM ${move}.links";
+        awaitTrue(
+                rig, rig.next.getFirst(), Names.of(Fixtures.DATASET).template().fill(query));
+    }
+
+    static void awaitTrue(MoveRig rig, Database store, String query) {
         rig.awaitUntil(() -> {
             try {
                 return store.texts(query).contains("t");

@@ -17,6 +17,7 @@ class SuspendedRestartTest {
     void withSequencesNoLinkOpensWhileAnotherIsInDoubtAndNoTwoWaitForEachOther() throws SQLException {
         try (MoveRig rig = new MoveRig(
                 "CREATE TABLE jobs (id serial PRIMARY KEY)", Json.MAPPER.readTree("{\"jobs\": [\"id\"]}"))) {
+            Declaring.thatSequencesMayJump(rig.old);
             rig.start(Json.MAPPER.createObjectNode(), 2, null).stopAgent();
             PostgresSide old = (PostgresSide) rig.side(true);
             Fences first = old.fences();

@@ -96,10 +96,12 @@ class SwappedDependentsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "REVOKE UPDATE ON trail FROM CURRENT_USER, clerk",
-        "REVOKE SELECT ON trail FROM CURRENT_USER, clerk",
-        "ALTER TABLE trail ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY"})
+    @ValueSource(
+            strings = {
+                "REVOKE UPDATE ON trail FROM CURRENT_USER, clerk",
+                "REVOKE SELECT ON trail FROM CURRENT_USER, clerk",
+                "ALTER TABLE trail ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY"
+            })
     void aLogThatWeCannotReadOrUpdateBarsPlanAndCutoverUntilItIsDeclared(String barring) throws SQLException {
         String log = "CREATE TABLE trail AS SELECT 'orders'::regclass;" + barring;
         rig.database.alter(log);
@@ -109,7 +111,8 @@ class SwappedDependentsTest {
 
         Declaring.asRefused(rig::cutOver, rig.database);
 
-        assertThat(rig.cutOver().database.texts("SELECT pg_typeof(id) FROM orders")).containsOnly("bigint");
+        assertThat(rig.cutOver().database.texts("SELECT pg_typeof(id) FROM orders"))
+                .containsOnly("bigint");
     }
 
     @Test

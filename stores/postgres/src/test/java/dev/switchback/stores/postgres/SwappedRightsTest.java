@@ -67,14 +67,20 @@ class SwappedRightsTest {
     @Test
     void aSwapBackWaitsUntilWeCanActAsAGrantorWhoseRevokeThenWorks() throws SQLException {
         Database database = rig.migrate(rig.draft(WIDEN)).database;
-        String manager = "manager_of_" + database.texts("SELECT current_database()").getFirst();
+        String manager =
+                "manager_of_" + database.texts("SELECT current_database()").getFirst();
         database.alterAsSuperuser("""
                 CREATE ROLE %1$s; GRANT SELECT ON orders TO %1$s WITH GRANT OPTION;
                 SET ROLE %1$s; GRANT SELECT ON orders TO application; RESET ROLE""".formatted(manager));
 
-        String advice = catchThrowableOfType(ProblemException.class, rig::rollBack).problem().blockers().getFirst().next();
+        String advice = catchThrowableOfType(ProblemException.class, rig::rollBack)
+                .problem()
+                .blockers()
+                .getFirst()
+                .next();
         assertThat(advice).startsWith("run GRANT " + manager + " TO ");
-        assertThat(database.texts("SELECT DISTINCT authority FROM switchback_things.fences")).containsExactly("1");
+        assertThat(database.texts("SELECT DISTINCT authority FROM switchback_things.fences"))
+                .containsExactly("1");
 
         database.alterAsSuperuser(advice.substring("run ".length(), advice.indexOf(';')));
         rig.rollBack();

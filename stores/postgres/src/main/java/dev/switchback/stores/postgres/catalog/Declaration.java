@@ -33,7 +33,12 @@ public record Declaration(String object, String words) {
     }
 
     public String statement() {
-        return "COMMENT ON " + object + " IS " + Sql.literal(text()) + ";";
+        return statementAfter(null);
+    }
+
+    /** It keeps the present comment, which may hold another declaration. */
+    public String statementAfter(@Nullable String comment) {
+        return "COMMENT ON " + object + " IS " + Sql.literal(comment == null ? text() : comment + " " + text()) + ";";
     }
 
     private String text() {

@@ -41,7 +41,7 @@ public record BlockFit(Session session) {
         Refusals refusals = new Refusals();
         for (SequenceState sequence : sequences) {
             blocks.stream()
-                    .filter(block -> block.name().equals(sequence.name()))
+                    .filter(block -> block.name().equals(sequence.name()) && !block.changesHands())
                     .forEach(block -> obstacles(holdersOf.apply(sequence), sequence.next(), block.firstValues())
                             .forEach(obstacle -> refuse(block, obstacle, refusals)));
         }

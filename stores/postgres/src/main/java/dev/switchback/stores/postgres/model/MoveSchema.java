@@ -55,7 +55,7 @@ public record MoveSchema(
 
         @Nullable Demands demands) {
 
-    public static final int FORMAT = 2;
+    public static final int FORMAT = 3;
 
     /** A group's design may take megabytes, and is asked for at every turn. An entry lasts as long as its orders do. */
     private static final Map<String, MoveSchema> READ = Collections.synchronizedMap(new WeakHashMap<>());
@@ -127,20 +127,30 @@ public record MoveSchema(
     public record Index(String name, String create) {}
 
     /**
-     * A rising sequence that both stores have under one name. The new store's values lie above all of the old one's.
+     * A rising sequence that both stores have under one name. Unless it changes hands, the new store's values lie above all of the old one's.
      *
      * @param floor an old shard whose sequence is past this could reach the new store's values, so it {@link Skips skips} them
      *     if the move is removed
      * @param limit the most that the sequence and its columns can hold
      * @param keepsDistance every shard jumps equally far, because nothing else keeps their values apart
      * @param start the first of the new store's values, which a design of format 1 does not give
+     * @param changesHands only the store that serves draws from it; null before format 3
      */
     public record Sequence(
             String name,
             long floor,
             long limit,
             boolean keepsDistance,
-            @Nullable Long start) {}
+            @Nullable Long start,
+            @Nullable Boolean changesHands) {
+        public boolean hasABlock() {
+            return !Objects.requireNonNullElse(changesHands, false);
+        }
+
+        Sequence changingHands() {
+            return new Sequence(name, floor, limit, keepsDistance, start, true);
+        }
+    }
 
     public static MoveSchema of(String structures) {
         return READ.computeIfAbsent(structures, MoveSchema::read);

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The values that the new store's copy of a sequence gives out. They lie above all that the old store may give out,
- * and the new shards take turns, so every shard of both stores can take inserts at once.
+ * and the new shards take turns, so every shard of both stores can take inserts at once. One that changes hands only rests there
+ * until its first cutover.
  *
  * @param options the old ones, with the widest bounds of any shard
  * @param start the first value of new shard 0
@@ -96,14 +97,16 @@ public record SequenceBlock(
                 newShards,
                 interleaved,
                 placing != null && placing.rule() == Placement.Rule.RANGES
-                        ? new MoveSchema.Sequence(name, highestPosition(states), limit, false, start)
-                        : new MoveSchema.Sequence(name, Long.MIN_VALUE, limit, !keepApart(states), start)));
+                        ? new MoveSchema.Sequence(name, highestPosition(states), limit, false, start, false)
+                        : new MoveSchema.Sequence(name, Long.MIN_VALUE, limit, !keepApart(states), start, false)));
     }
 
-    /** The furthest that this sequence could jump. */
-    public static long latestStart(SequenceState state) {
-        long top = Math.max(state.span().top(), state.taken());
-        return top + gap(top, state.options().max());
+    public SequenceBlock changingHands() {
+        return new SequenceBlock(name, options, start, step, shards, interleaved, afterRemoval.changingHands());
+    }
+
+    public boolean changesHands() {
+        return !afterRemoval.hasABlock();
     }
 
     /** How far above {@code top} a block begins. */
@@ -148,7 +151,7 @@ public record SequenceBlock(
     }
 
     public String capOld() {
-        return cap(name, start);
+        return changesHands() ? "" : cap(name, start);
     }
 
     /** Keeps the old store's sequence, if it is there, below a block that begins at {@code start}. */
@@ -157,19 +160,14 @@ public record SequenceBlock(
     }
 
     public String uncapOld() {
-        return setMax(name, "= " + (start - 1), options.max());
-    }
-
-    public static final String LENT =
-            "Ids go on with no gap at cutover and rollback. A sequence jumps only if it has little room"
-                    + " left, may feed a table that stays, is in direct use just then, or after a restart, a detach or an abandoned cutover.";
-
-    public String noteIfLent() {
-        return "If the values of " + name + " jump, it is to about " + start
-                + " in the new store, or halfway there in the old.";
+        return changesHands() ? "" : setMax(name, "= " + (start - 1), options.max());
     }
 
     public String note() {
+        if (changesHands()) {
+            return "The values of " + name
+                    + " go on with no gap at cutover and rollback, and with a small one after a restart or a detach.";
+        }
         return "In the new store, the values of " + name + " jump to " + start
                 + (shards == 1 ? "" : ", and its " + shards + " shards take turns")
                 + ". The old store's stay below that, so none is given out twice.";

@@ -4,6 +4,7 @@ import dev.switchback.protocol.Json;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Mapping;
+import dev.switchback.stores.postgres.catalog.WholeDatabase;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Sql;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param taken the last value that the new store of an earlier move may have given out, or 0
  * @param widths of the columns that it feeds, and of those that refer to them
  * @param feeds the columns that take its values as they are
+ * @param columns all that it fills, in whatever way
+ * @param mayStay the old store may go on drawing from it after cutover
  */
 public record SequenceState(
         String name,
@@ -31,6 +34,8 @@ public record SequenceState(
         long taken,
         List<Width> widths,
         List<Draw> feeds,
+        List<String> columns,
+        boolean mayStay,
         @Nullable String comment) {
     /** The most that a column can take. One that is not {@code fed} only refers to the values, and may have been outgrown. */
     record Width(String label, long holds, boolean fed) {}
@@ -54,6 +59,10 @@ public record SequenceState(
         /** Needs an empty search path. */
         public static List<Draw> all(Session session) {
             return session.records(template().render("plan/sequences#draws"), Draw.class);
+        }
+
+        public String label() {
+            return table + "." + column;
         }
 
         public boolean isPlainlyOf(String name) {
@@ -95,8 +104,25 @@ public record SequenceState(
                 skip.map(Skips.Skip::given).orElse(0L),
                 widths(session, Holder.in(old, feeds)),
                 feeds,
+                draws.stream()
+                        .filter(draw -> draw.sequence().equals(name))
+                        .map(Draw::label)
+                        .distinct()
+                        .toList(),
+                !WholeDatabase.isHeldBy(old.layout())
+                        && session.isTrue(
+                                "SELECT " + mayStay(old.tableNames())
+                                        + " FROM pg_sequence WHERE seqrelid = ?::regclass",
+                                name),
                 session.texts("SELECT obj_description(to_regclass(?), 'pg_class')", name)
                         .getFirst());
+    }
+
+    /** A condition on a row of pg_sequence, where these tables move. */
+    public static String mayStay(List<String> tables) {
+        return new SqlTemplate()
+                .with("tables", Sql.textArray(tables) + "::regclass[]")
+                .render("plan/sequences#may_stay");
     }
 
     /** Its present value, and those that follow it. */
@@ -139,14 +165,6 @@ public record SequenceState(
             return Stream.concat(
                             feeds.stream().map(feed -> new Holder(feed.table(), feed.column(), true)), others.stream())
                     .toList();
-        }
-
-        public static List<Holder> fedBy(Session session, String sequence) {
-            return withFed(
-                    Draw.all(session).stream()
-                            .filter(draw -> draw.isPlainlyOf(sequence))
-                            .toList(),
-                    List.of());
         }
 
         public static List<Holder> in(Mapping old, List<Draw> feeds) {

@@ -106,9 +106,6 @@ record MoveLooker(DatasetShard datasetShard, Move move, int link) {
         requireThisMove(moving.get());
         session.execute(template.render("move/move_ranges#update_writers") + ";\n"
                 + AddedCode.noteDroppedColumns(datasetShard.names(), move));
-        if (!move.isOld() && move.transplant().takesWholeDatabase()) {
-            session.execute(template.fill("SELECT ${code}.end_outgrown_loans()"));
-        }
         Seen seen = session.records(query(template, start.present().facts(), stored.keepsDisplaced()), Seen.class)
                 .getFirst();
         // Recovered controllers may not know a contracted store's run, and a readmit would need the old store.

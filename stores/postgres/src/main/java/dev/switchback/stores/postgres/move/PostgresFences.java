@@ -98,9 +98,6 @@ public final class PostgresFences implements Fences {
 
     @Override
     public Standing endReadmit(Epoch epoch, Standing other) {
-        if (side.sequenceLoans().isPresent()) {
-            side.loans().learnRaisedBlocks();
-        }
         return step(
                 "end_readmit(?, ?, ?::bigint[], ?::bigint[])",
                 link,

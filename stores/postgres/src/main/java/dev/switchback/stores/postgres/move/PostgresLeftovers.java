@@ -121,8 +121,9 @@ public record PostgresLeftovers(DatasetShard datasetShard, Predicate<Moving> isM
         return "\n"
                 + Sql.lines(
                         moving.transplant().sequences(),
-                        sequence ->
-                                sequence.start() == null ? "" : SequenceBlock.cap(sequence.name(), sequence.start()));
+                        sequence -> sequence.start() == null || !sequence.hasABlock()
+                                ? ""
+                                : SequenceBlock.cap(sequence.name(), sequence.start()));
     }
 
     private String clearNew(Session session, Installed installed, Moving moving, KeptRows salvage) {

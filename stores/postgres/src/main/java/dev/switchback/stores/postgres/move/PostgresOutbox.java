@@ -82,12 +82,13 @@ public final class PostgresOutbox implements Outbox {
                 row.getBoolean(3),
                 Parcels.epochs(row, 4),
                 row.getBoolean(5),
-                Parcels.read(row, 8),
+                Parcels.read(row, 9),
                 Objects.requireNonNullElse(row.getObject(6, Integer.class), Taken.ALL),
                 held != null,
                 held == null
                         ? Set.of()
-                        : held.stream().map(Integer::parseInt).map(first::get).collect(Collectors.toSet()));
+                        : held.stream().map(Integer::parseInt).map(first::get).collect(Collectors.toSet()),
+                row.getBoolean(8));
     }
 
     @Override

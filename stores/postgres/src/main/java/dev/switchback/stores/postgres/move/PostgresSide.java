@@ -14,12 +14,11 @@ import dev.switchback.stores.api.MaterializedViews;
 import dev.switchback.stores.api.Outbox;
 import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.api.Seals;
-import dev.switchback.stores.api.SequenceLoans;
+import dev.switchback.stores.api.Sequences;
 import dev.switchback.stores.api.Shard;
 import dev.switchback.stores.api.Siblings;
 import dev.switchback.stores.api.Side;
 import dev.switchback.stores.api.SideLook;
-import dev.switchback.stores.api.Standing;
 import dev.switchback.stores.api.Tombstones;
 import dev.switchback.stores.api.Versions;
 import dev.switchback.stores.postgres.catalog.ExtensionRows;
@@ -146,17 +145,10 @@ public record PostgresSide(
     }
 
     @Override
-    public Optional<SequenceLoans> sequenceLoans() {
-        return move.hasOneLink() && !move.transplant().sequences().isEmpty() ? Optional.of(loans()) : Optional.empty();
-    }
-
-    PostgresSequenceLoans loans() {
-        return new PostgresSequenceLoans(datasetShard, peer, move.isOld());
-    }
-
-    @Override
-    public void tendSequences(Standing own, Standing ofOld) {
-        loans().tend(link, own, ofOld);
+    public Optional<Sequences> sequences() {
+        return move.transplant().sequences().isEmpty()
+                ? Optional.empty()
+                : Optional.of(new PostgresSequences(datasetShard, link, move.hasOneLink()));
     }
 
     @Override

@@ -9,14 +9,12 @@ import dev.switchback.stores.postgres.catalog.Attachment;
 import dev.switchback.stores.postgres.catalog.Definitions;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.jdbc.Session;
-import dev.switchback.stores.postgres.model.MoveSchema;
 import dev.switchback.stores.postgres.model.Redefinition;
 import dev.switchback.stores.postgres.sql.Refusals;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 
 /**
  * Asks of what an amendment brings to a move all that {@code plan} would have asked.
@@ -35,17 +33,6 @@ record AmendedBehaviour(Slicing slicing, MoveDesign design, List<Redefinition> f
     /** On any shard of either store, since the change may have been made on one alone. Gives what stands against a canary. */
     List<Blocker> check(Session session, Layout own) {
         session.begin("");
-        Refusals refusals = new Refusals();
-        Set<String> holders = fresh.stream()
-                .filter(each -> CODE.contains(each.key().kind()))
-                .map(each -> each.key().holder())
-                .collect(Collectors.toSet());
-        MoveSchema.of(design.structures())
-                .sequences()
-                .forEach(sequence -> new SequenceUses(session, refusals)
-                        .requireRoomInBlock(sequence.name(), sequence.limit(), holders::contains));
-        refusals.throwIfAny();
-
         if (own.holdsAGroup()) {
             return List.of();
         }

@@ -33,6 +33,7 @@ import dev.switchback.stores.postgres.sql.Refusals;
 import dev.switchback.stores.postgres.sql.Remarks;
 import dev.switchback.stores.postgres.sql.Sql;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -219,9 +220,14 @@ final class AnnexPlanner {
                 origin.sortedKeys(),
                 refusals,
                 new Remarks());
-        List<SequenceBlock> blocks = sequences.stream()
-                .flatMap(sequence -> SequenceBlock.above(List.of(sequence), 1, null, refusals).stream())
-                .toList();
+        List<SequenceBlock> blocks = new ArrayList<>();
+        for (SequenceState sequence : sequences) {
+            SequenceUses uses = new SequenceUses(1, true, List.of(sequence));
+            uses.requireConsentToJump(refusals);
+            SequenceBlock.above(List.of(sequence), 1, null, refusals)
+                    .map(uses::chosenFor)
+                    .ifPresent(blocks::add);
+        }
         refusals.throwIfAny();
         return blocks;
     }

@@ -40,7 +40,8 @@ record DrawnPlacement(Slicing old, Slicing next, List<SequenceState> states) {
                             + (next.rule() == Placement.Rule.RANGES ? "all but the last" : "each")
                             + " of the new shards would draw ids that belong on another",
                     "place the new store by modulo or, if the application sends each insert to the shard of its id,"
-                            + " declare so on each old shard: " + declaration().statement());
+                            + " declare so on each old shard: "
+                            + declaration().statementAfter(states.getFirst().comment()));
         }
     }
 
@@ -52,7 +53,8 @@ record DrawnPlacement(Slicing old, Slicing next, List<SequenceState> states) {
                     "the values of " + states.getFirst().name() + " place the records, so there can be no canary:"
                             + " an insert would fail whenever it drew an id that the other store serves",
                     "cut over all at once, with no --percent, or, if the application sends each insert to the part of its id,"
-                            + " declare so on each old shard: " + declaration().statement());
+                            + " declare so on each old shard: "
+                            + declaration().statementAfter(states.getFirst().comment()));
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres.plan;
 
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.operator.PlanPreview;
@@ -109,10 +110,11 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
         Surroundings.compareEnvironments(inOld, inNew, refusals);
         requireHistories(origin, refusals);
         warnOfComputedNames(origin, remarks);
-        List<SequenceBlock> blocks = IntStream.range(0, origin.sequences().size())
-                .mapToObj(i ->
-                        origins.stream().map(each -> each.sequences().get(i)).toList())
-                .flatMap(states -> blockAbove(states, origin, slicing, refusals, remarks).stream())
+        List<SequenceBlock> blocks = statesOfEach(origins).stream()
+                .flatMap(states ->
+                        blockAbove(states, origin, slicing, refusals, remarks)
+                                .map(usesOf(states, slicing)::chosenFor)
+                                .stream())
                 .toList();
         // The rehearsal would ask this too, but only once the rest had been mended.
         refusals.throwIfAnyWith(() -> inspector.onEveryShard(
@@ -166,11 +168,18 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
                 "give every new shard the same objects and roles");
         NewShardRehearsal.Outcome outcome = outcomes.getFirst();
         remarks.addAll(outcome.remarks());
-        boolean lends = request.layout().holdsAGroup() && !groundwork.blocks().isEmpty();
-        if (lends) {
-            remarks.note(SequenceBlock.LENT);
-        }
-        groundwork.blocks().forEach(block -> remarks.note(lends ? block.noteIfLent() : block.note()));
+        List<SequenceUses> sequences = statesOfEach(groundwork.origins()).stream()
+                .map(states -> usesOf(states, slicing))
+                .toList();
+        Refusals jumps = new Refusals();
+        sequences.forEach(uses -> uses.requireConsentToJump(jumps));
+        jumps.throwIfAny();
+        groundwork.blocks().forEach(block -> remarks.note(block.note()));
+        List<Blocker> oneDrawer = sequences.stream()
+                .flatMap(uses -> uses.againstACanary().stream())
+                .toList();
+        oneDrawer.forEach(
+                blocker -> remarks.note("A sequence that goes on where it is rules out a canary: " + blocker.next()));
         if (request.layout().holdsAGroup()) {
             remarks.note(MoveCode.LIMITS);
         }
@@ -192,10 +201,23 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
                         new MoveDesign(
                                 slicing,
                                 Json.text(transplant),
-                                remarks.warnings().stream()
+                                Stream.concat(remarks.warnings().stream(), oneDrawer.stream())
                                         .filter(warning -> warning.code().equals(Crossings.NO_CANARY))
                                         .findFirst()
                                         .orElse(null)));
+    }
+
+    /** For each sequence, its state on each old shard. */
+    private static List<List<SequenceState>> statesOfEach(List<Origin> origins) {
+        return IntStream.range(0, origins.getFirst().sequences().size())
+                .mapToObj(i ->
+                        origins.stream().map(each -> each.sequences().get(i)).toList())
+                .toList();
+    }
+
+    private SequenceUses usesOf(List<SequenceState> states, Slicing next) {
+        return new SequenceUses(
+                request.slicing().towards(next).routedShards(), request.layout().holdsAGroup(), states);
     }
 
     private Optional<SequenceBlock> blockAbove(

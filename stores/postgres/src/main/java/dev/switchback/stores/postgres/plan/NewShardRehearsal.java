@@ -133,8 +133,7 @@ record NewShardRehearsal(
         List<SequenceState.Draw> draws = SequenceState.Draw.all(session);
         NewRules rules = new NewRules(slicing, recordKeys, planned.keySet(), blocks, draws);
         if (!planned.isEmpty()) {
-            blocks.forEach(block -> new SequenceUses(session, refusals)
-                    .requireRoom(block.name(), block.options().max(), planned::containsKey));
+            SequenceUses.requireOneDrawer(blocks, origin.sequences(), draws, refusals);
         }
         definitions.restoreSearchPath();
         rules.check(attachments, refusals, remarks);

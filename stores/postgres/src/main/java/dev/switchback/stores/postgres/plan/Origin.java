@@ -244,13 +244,12 @@ record Origin(
                 .toList();
         Predicate<String> moves = name -> moved.contains(name)
                 || cargo.objects().stream().anyMatch(each -> each.identity().equals(name));
-        SequenceUses uses = new SequenceUses(session, new Refusals());
-        uses.requireRoomEverywhere(states, moves);
+        Refusals refusals = new Refusals();
         old.roots().stream()
                 .map(root -> root.table().schema())
                 .distinct()
-                .forEach(schema -> uses.requireStaying(schema, moves));
-        uses.refusals().throwIfAny();
+                .forEach(schema -> SequenceUses.requireStaying(session, schema, moves, refusals));
+        refusals.throwIfAny();
         return states;
     }
 

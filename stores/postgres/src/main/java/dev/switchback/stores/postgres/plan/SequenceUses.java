@@ -1,111 +1,89 @@
 package dev.switchback.stores.postgres.plan;
 
+import dev.switchback.protocol.Blocker;
 import dev.switchback.stores.postgres.catalog.Declaration;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.SequenceBlock;
 import dev.switchback.stores.postgres.model.SequenceState;
 import dev.switchback.stores.postgres.sql.Refusals;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
-import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
 
-/** A move's sequences jump, and the others stay behind. Where the catalog does not prove that harmless, the owner must say so. */
-record SequenceUses(Session session, Refusals refusals) {
+/**
+ * Whether a move's sequence changes hands where it stands, or jumps. Nothing in the database tells what the application does with
+ * the numbers, so for each that jumps its owner must say that this is harmless.
+ *
+ * @param links how many the move has
+ * @param states the sequence on each old shard
+ */
+record SequenceUses(int links, boolean ofAGroup, List<SequenceState> states) {
     private static final Set<Long> NO_LIMIT = Set.of((long) Short.MAX_VALUE, (long) Integer.MAX_VALUE, Long.MAX_VALUE);
 
-    /**
-     * Something that does more with a sequence's values than store them. The {@code holder} is its table, or itself.
-     *
-     * @param isReader it reads them from a column, and so meets the new store's values also if it stays
-     */
-    private record Use(String holder, String label, boolean isReader) {}
-
-    /** Code that has no room for numbers from {@code tooWide} up. */
-    private record Width(String label, long tooWide) {}
-
-    /** Before the block is chosen, so a limit of the sequence's own will do too. */
-    void requireRoom(String sequence, long max, Predicate<String> moves) {
-        require(sequence, max, () -> computed(sequence, use -> moves.test(use.holder())), limiting(sequence));
+    SequenceBlock chosenFor(SequenceBlock block) {
+        return changesHands() ? block.changingHands() : block;
     }
 
-    /** In the old store, where the values also reach what stays. */
-    void requireRoomEverywhere(List<SequenceState> states, Predicate<String> moves) {
-        List<Width> widths = states.isEmpty()
-                ? List.of()
-                : session.records(new SqlTemplate().render("plan/sequences#fixed_widths"), Width.class);
-        states.forEach(state -> require(
-                state.name(),
-                state.options().max(),
-                () -> Stream.concat(
-                        computed(state.name(), use -> use.isReader() || moves.test(use.holder())),
-                        outgrownByTheBlock(state, widths)),
-                limiting(state.name())));
+    /** A dataset's declaration also asks for a block, since only that allows a canary. */
+    private boolean changesHands() {
+        return whyItJumps().isEmpty() && (ofAGroup || !isDeclared());
     }
 
-    void requireRoomInBlock(String sequence, long max, Predicate<String> hasChanged) {
-        require(
-                sequence,
-                max,
-                () -> computed(sequence, use -> hasChanged.test(use.holder())),
-                "undo that until contract");
+    /** A limit of the sequence's own will do too, since its block stays below that. */
+    void requireConsentToJump(Refusals refusals) {
+        boolean isLimited = states.stream()
+                .noneMatch(state -> NO_LIMIT.contains(state.options().max()));
+        whyItJumps()
+                .filter(_ -> !isLimited && !isDeclared())
+                .ifPresent(why -> refusals.add(
+                        Declaration.CODE,
+                        "the values of " + name() + columns() + " jump in the new store, since " + why
+                                + ". A number that is cut or formatted to a width could then repeat",
+                        "on each old shard, run ALTER SEQUENCE " + name()
+                                + " MAXVALUE with the highest number that works or, if any does, declare so: "
+                                + declaring(states.getFirst())));
     }
 
-    private static String limiting(String sequence) {
-        return "on each old shard, run ALTER SEQUENCE " + sequence + " MAXVALUE with the highest number that works";
+    /** A group has none anyway. */
+    Optional<Blocker> againstACanary() {
+        return changesHands() && !ofAGroup
+                ? Optional.of(Blocker.of(
+                        Crossings.NO_CANARY,
+                        "the values of " + name()
+                                + " go on where they are, so only one store may draw them, and there can be no canary",
+                        "cut over all at once, with no --percent, or, if they may jump, declare so before start: "
+                                + declaring(states.getFirst())))
+                : Optional.empty();
     }
 
-    /** Code that is known to work on some sequence's values is left to that sequence's own uses. */
-    private Stream<String> outgrownByTheBlock(SequenceState state, List<Width> widths) {
-        List<String> cuts = new ArrayList<>(widths.stream()
-                .filter(width -> width.tooWide() > state.next() && width.tooWide() <= SequenceBlock.latestStart(state))
-                .map(Width::label)
-                .distinct()
-                .toList());
-        if (cuts.isEmpty()) {
-            return Stream.empty();
-        }
-        List<String> own = computed(state.name(), _ -> true).toList();
-        Iterator<String> others =
-                session.texts(new SqlTemplate().render("plan/sequences#all")).iterator();
-        while (!own.containsAll(cuts) && others.hasNext()) {
-            computed(others.next(), _ -> true).filter(use -> !own.contains(use)).forEach(cuts::remove);
-        }
-        return cuts.stream();
-    }
-
-    private Stream<String> computed(String sequence, Predicate<Use> counts) {
-        // Compiling the query would take twenty times as long as running it.
-        session.execute("SET LOCAL jit = off");
-        return session.records(SequenceState.template().render("plan/sequences#computed"), Use.class, sequence).stream()
-                .filter(counts)
-                .map(Use::label);
-    }
-
-    private void require(String sequence, long max, Supplier<Stream<String>> found, String otherWay) {
-        Declaration declaration = new Declaration("SEQUENCE " + sequence, "any value will do");
-        if (!NO_LIMIT.contains(max) || isDeclared(sequence, declaration)) {
-            return;
-        }
-        List<String> uses = found.get().distinct().toList();
-        if (!uses.isEmpty()) {
-            refusals.add(
-                    Declaration.CODE,
-                    "the values of " + sequence + " jump in the new store, and " + String.join(", ", uses)
-                            + " may format or fold them, so that numbers repeat or fail",
-                    otherWay + " or, if any number works, declare so: " + declaration.statement());
+    /** A column that only the new layout has is filled while the old store serves. */
+    static void requireOneDrawer(
+            List<SequenceBlock> blocks, List<SequenceState> inOld, List<SequenceState.Draw> inNew, Refusals refusals) {
+        for (SequenceState state : inOld) {
+            long columns = inNew.stream()
+                    .filter(draw -> draw.sequence().equals(state.name()))
+                    .map(SequenceState.Draw::label)
+                    .distinct()
+                    .count();
+            if (columns > state.columns().size()
+                    && blocks.stream().anyMatch(block -> block.name().equals(state.name()) && block.changesHands())) {
+                refusals.add(
+                        Declaration.CODE,
+                        "the new layout draws from " + state.name() + " for a further column, so its values must jump",
+                        "if any number works, declare so: " + declaring(state));
+            }
         }
     }
 
     /** Nothing in the database tells for which tables the application calls a sequence. */
-    void requireStaying(String schema, Predicate<String> moves) {
+    static void requireStaying(Session session, String schema, Predicate<String> moves, Refusals refusals) {
         for (String sequence : session.texts(new SqlTemplate().render("plan/sequences#called"), schema)) {
             Declaration declaration = new Declaration("SEQUENCE " + sequence, "stays");
-            if (!moves.test(sequence) && !isDeclared(sequence, declaration)) {
+            if (!moves.test(sequence)
+                    && !declaration.isIn(session.texts("SELECT obj_description(to_regclass(?), 'pg_class')", sequence)
+                            .getFirst())) {
                 refusals.add(
                         Declaration.CODE,
                         "no table uses the sequence " + sequence
@@ -117,8 +95,34 @@ record SequenceUses(Session session, Refusals refusals) {
         }
     }
 
-    private boolean isDeclared(String sequence, Declaration declaration) {
-        return declaration.isIn(session.texts("SELECT obj_description(to_regclass(?), 'pg_class')", sequence)
-                .getFirst());
+    private Optional<String> whyItJumps() {
+        SequenceState first = states.getFirst();
+        if (links > 1) {
+            return Optional.of("several shards draw them");
+        } else if (first.mayStay()) {
+            return Optional.of("no moving column owns it, or something that may stay uses it");
+        }
+        return first.taken() > 0 ? Optional.of("they must pass those that an earlier move gave out") : Optional.empty();
+    }
+
+    private boolean isDeclared() {
+        return states.stream().allMatch(state -> declaration(name()).isIn(state.comment()));
+    }
+
+    private static String declaring(SequenceState state) {
+        return declaration(state.name()).statementAfter(state.comment());
+    }
+
+    private static Declaration declaration(String sequence) {
+        return new Declaration("SEQUENCE " + sequence, "any value will do");
+    }
+
+    private String name() {
+        return states.getFirst().name();
+    }
+
+    private String columns() {
+        List<String> columns = states.getFirst().columns();
+        return columns.isEmpty() ? "" : ", which fills " + String.join(" and ", columns) + ",";
     }
 }

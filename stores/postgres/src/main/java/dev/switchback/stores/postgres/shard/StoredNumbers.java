@@ -50,7 +50,8 @@ record StoredNumbers(
                         hidden.mend() + orDeclare(List.of(hidden.holder())))));
         of(session, relations).stream()
                 .filter(each -> each.grant != null && session.isTrue("SELECT " + each.holds))
-                .forEach(each -> blockers.add(Blocker.of(CODE, each.stranded(), "run " + each.grant + orDeclare(each.holders))));
+                .forEach(each ->
+                        blockers.add(Blocker.of(CODE, each.stranded(), "run " + each.grant + orDeclare(each.holders))));
         return blockers;
     }
 
@@ -90,7 +91,8 @@ record StoredNumbers(
     }
 
     private String stranded() {
-        return String.join(", ", holders) + " holds the number of " + relation + ", and cannot be pointed at the other table";
+        return String.join(", ", holders) + " holds the number of " + relation
+                + ", and cannot be pointed at the other table";
     }
 
     private String wayOn() {

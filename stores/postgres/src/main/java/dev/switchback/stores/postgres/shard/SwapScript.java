@@ -69,7 +69,10 @@ final class SwapScript {
     static Written of(TableSwap swap, Names names) {
         Definitions qualifying = new Definitions(swap.session(), List.of(), List.of());
         SwapScript script = new SwapScript(swap, names);
-        Written written = new Written(script.takeOff() + script.tradePlaces() + script.putOn(), script.inUsersZone(script.followNumbers(true)), script.handover());
+        Written written = new Written(
+                script.takeOff() + script.tradePlaces() + script.putOn(),
+                script.inUsersZone(script.followNumbers(true)),
+                script.handover());
         qualifying.restoreSearchPath();
         return written;
     }
@@ -143,8 +146,9 @@ final class SwapScript {
     }
 
     private String followNumbers(boolean inAdoptedTables) {
-        return StoredNumbers.follow(
-                swap.storedNumbers().stream().filter(each -> each.isAdopted() == inAdoptedTables).toList());
+        return StoredNumbers.follow(swap.storedNumbers().stream()
+                .filter(each -> each.isAdopted() == inAdoptedTables)
+                .toList());
     }
 
     private String inUsersZone(String usersCode) {

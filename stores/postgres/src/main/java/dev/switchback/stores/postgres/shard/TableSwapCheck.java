@@ -259,7 +259,8 @@ public record TableSwapCheck(TableSwap tableSwap, Expansion expansion) {
                 .distinct()
                 .forEach(holder -> remarks.warn(
                         "long_swap",
-                        swap + " keeps its lock while it goes through " + holder + ", whose rows may hold a table's number",
+                        swap + " keeps its lock while it goes through " + holder
+                                + ", whose rows may hold a table's number",
                         "index that column" + StoredNumbers.orDeclare(List.of(holder))));
         if (!tableSwap.views().isEmpty()) {
             remarks.note(swap + " makes these views again: " + Sql.list(tableSwap.views(), TableSwap.View::name) + ".");

@@ -16,12 +16,14 @@ BEGIN
            least(place + (cap - place) / 2, greatest(cap - 1000000::numeric * seqincrement, seqmin)) AS due,
            given + CASE WHEN keeps_distance THEN least(greatest(place, 0), greatest(most - given, 0) / 2) ELSE 0 END AS resume
     FROM ${move}.move m,
-         ROWS FROM (json_to_recordset(coalesce(obj_description(m.tableoid, 'pg_class'), m.structures)::json -> 'sequences') AS (name text, floor bigint, "limit" bigint, keeps_distance boolean),
-                    unnest(current_setting('switchback.caps')::bigint[])) WITH ORDINALITY s(name, floor, most, keeps_distance, cap, n)
+         ROWS FROM (json_to_recordset(coalesce(obj_description(m.tableoid, 'pg_class'), m.structures)::json -> 'sequences') AS (name text, floor bigint, "limit" bigint, keeps_distance boolean,
+                    changes_hands boolean),
+                    unnest(current_setting('switchback.caps')::bigint[])) WITH ORDINALITY s(name, floor, most, keeps_distance, changes_hands, cap, n)
          JOIN pg_sequence ON seqrelid = to_regclass(name),
          LATERAL (SELECT coalesce(pg_sequence_last_value(seqrelid), seqstart) AS place) own,
-         LATERAL (SELECT max(greatest(peer_sequences[n], cap)) AS given FROM ${move}.links WHERE peer_sequences[n] IS NOT NULL) known
-    WHERE place >= floor AND given IS NOT NULL
+         LATERAL (SELECT max(greatest(noted, cap)) AS given FROM ${move}.links, coalesce(peer_sequences[1][n], peer_sequences[n]) noted
+                  WHERE noted IS NOT NULL) known
+    WHERE place >= floor AND given IS NOT NULL AND changes_hands IS NOT TRUE
   LOOP
 ${createSkips}
     UPDATE ${state}.skips k SET given = greatest(k.given, _s.given), resume = greatest(k.resume, _s.resume) WHERE ${sequenceOfK} = _s.id;

@@ -83,6 +83,12 @@ BEGIN
   RETURN NULL;
 END $switchback$;
 
+CREATE FUNCTION ${code}.land_numbers(_link integer, _parcel ${code}.parcel) RETURNS void LANGUAGE plpgsql ${pinned} AS $switchback$
+BEGIN
+  PERFORM ${code}.enter_as_mirror(_link, _parcel.stamps::bigint[]), ${code}.require_same_amendment(_parcel.stamps::bigint[]);
+  PERFORM ${code}.note_sequences(_link, _parcel.sequences::bigint[]);
+END $switchback$;
+
 -- The commit point. A parcel is sent only once, so any error is a final no. No transaction in the new store sees
 -- another's write before that has landed, so parcels need no order, and each lands beside the others.
 CREATE FUNCTION ${code}.land_sealed(_link integer, _run bigint, _xid bigint, _sealed bytea) RETURNS ${code}.refusal
@@ -96,6 +102,11 @@ DECLARE
   _refusal ${code}.refusal;
   _ignored pg_catalog.text;
 BEGIN
+  -- It wrote no record, and only tells of its sequences. That needs no decision, since a note that stands alone does no harm.
+  IF _xid OPERATOR(pg_catalog.=) 0 THEN
+    _ignored := pg_catalog.concat(pg_catalog.set_config('lock_timeout', '500ms', true), ${code}.land_numbers(_link, _parcel), ${hearWarnings});
+    RETURN NULL;
+  END IF;
   IF (CASE WHEN _parcel.units IS NULL THEN ${landLone} END) IS NOT TRUE THEN
     _refusal := ${code}.store_sealed(_link, _parcel, _steps);
     IF _refusal.reason IS NOT NULL THEN

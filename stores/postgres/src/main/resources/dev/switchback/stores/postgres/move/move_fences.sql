@@ -141,18 +141,17 @@ END $switchback$;
 -- _given is what the other store knows this one's sequences to have given out, which a restore may have taken back.
 CREATE FUNCTION ${code}.end_readmit(_link integer, _epoch bigint, _given bigint[], _peer bigint[]) RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
-  _is_old_in_doubt boolean := ${isOld} AND (SELECT doubt AND readmit = _epoch AND reconciling FROM ${move}.links WHERE link = _link);
+  _is_in_doubt boolean := (SELECT doubt AND readmit = _epoch AND reconciling FROM ${move}.links WHERE link = _link);
 BEGIN
   PERFORM ${code}.require_valid(_link);
   -- A disk may have a new sequence's bound, and not all that was drawn below it.
   INSERT INTO ${move}.newcomers_due
   SELECT DISTINCT relation FROM ${move}.newcomers
-  WHERE _is_old_in_doubt AND columns = 'sequence' AND relation <> ALL (${sequences})
+  WHERE ${isOld} AND _is_in_doubt AND columns = 'sequence' AND relation <> ALL (${sequences})
   ON CONFLICT DO NOTHING;
   UPDATE ${move}.links SET reconciling = false, doubt = false WHERE link = _link AND readmit = _epoch AND reconciling;
   IF FOUND THEN
-    PERFORM ${code}.advance_sequences(_given), ${code}.note_sequences(_link, _peer), ${code}.empty_slots(_link);
-    PERFORM ${code}.skip_untold_after_recovery(_given) WHERE _is_old_in_doubt;
+    PERFORM ${code}.reconcile_sequences(_link, _given, _peer, _is_in_doubt), ${code}.empty_slots(_link);
     IF EXISTS (SELECT FROM ${move}.newcomers_due) THEN
       PERFORM ${code}.refill_newcomers();
     END IF;
@@ -221,10 +220,6 @@ BEGIN
   IF _fit AND (_occasion = 'READMIT' OR _occasion = 'CONTRACT' AND EXISTS (TABLE ${code}.late_keys)) THEN
     PERFORM ${code}.refuse_for_other_links() FROM ${move}.links WHERE doubt AND link <> _link;
   END IF;
-  -- The old store may have drawn since this one's sequences were set.
-  IF ${hasSequences} AND NOT ${isOld} AND EXISTS (SELECT FROM ${code}.valid_fences WHERE link = _link AND epoch < _epochs[bucket + 1] AND NOT authority) THEN
-    PERFORM ${code}.return_to_blocks();
-  END IF;
   IF NOT _fit AND _occasion = 'CONTRACT' THEN
     RAISE SQLSTATE 'SB409' USING MESSAGE = 'the new store no longer holds every record, so nothing was dropped';
   END IF;
@@ -237,6 +232,7 @@ BEGIN
     RETURN;
   END IF;
   PERFORM ${code}.give_keys() WHERE _fit AND NOT ${isOld};
+  PERFORM ${code}.begin_drawing(_link) WHERE _fit;
   -- The old store may be behind by then, so it must never be the mirror again.
   IF _occasion = 'CONTRACT' THEN
     PERFORM ${code}.serve_alone(_link, _epochs[1]);
@@ -249,6 +245,7 @@ CREATE FUNCTION ${code}.serve_alone(_link integer, _epoch bigint) RETURNS void L
 BEGIN
   UPDATE ${move}.fences SET epoch = _epoch, stamp = _epoch, authority = true, alone = true WHERE link = _link;
   UPDATE ${move}.links SET reconciling = false, doubt = false WHERE link = _link;
+  PERFORM ${code}.begin_drawing(_link);
   DELETE FROM ${move}.outbox WHERE link = _link;
   PERFORM ${code}.break_journal(_link);
   PERFORM ${code}.forget_unfenced(_link);

@@ -4,7 +4,7 @@
 -- name: functions
 -- Raises one of our sequences, which nextval may not: that would change lastval() in an application's session. Undoing
 -- the block frees the lock, and leaves the sequence raised.
-CREATE FUNCTION ${code}.count_up(_counter regclass, _by integer) RETURNS bigint
+CREATE FUNCTION ${code}.count_up(_counter regclass, _by bigint) RETURNS bigint
 LANGUAGE plpgsql SET lock_timeout = 0 SET search_path = pg_catalog, pg_temp AS $switchback$
 DECLARE
   _reached bigint;

@@ -38,7 +38,7 @@ $switchback$;
 CREATE FUNCTION ${code}.end_last_writes(_link integer, _epoch bigint, _given bigint[], _peer bigint[]) RETURNS boolean
 LANGUAGE plpgsql ${pinned} AS $switchback$
 BEGIN
-  PERFORM ${code}.advance_sequences(_given), ${code}.note_sequences(_link, _peer), ${code}.note_unreported(_link),
+  PERFORM ${code}.reconcile_sequences(_link, _given, _peer, true), ${code}.note_unreported(_link),
           ${code}.serve_alone(_link, _epoch);
   RETURN ${isOld} OR ${code}.holds_every_record(_link);
 END $switchback$;

@@ -246,7 +246,7 @@ END $switchback$;
 -- from 0, only if the backlog goes by a deposit.
 CREATE FUNCTION ${code}.take(_link integer, _limit integer, _first text[], OUT admitted_at bigint,
   OUT reconciling boolean, OUT alone boolean, OUT epochs bigint[], OUT more boolean, OUT parcel ${code}.parcel,
-  OUT covered integer, OUT held integer[])
+  OUT covered integer, OUT held integer[], OUT owes_ceilings boolean)
 LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' AS $switchback$
 #variable_conflict use_column
 DECLARE
@@ -274,6 +274,7 @@ BEGIN
     _keys := ARRAY(SELECT DISTINCT unnest(_keys) ORDER BY 1);
   END IF;
   more := cardinality(_keys) = _limit;
+  owes_ceilings := CASE WHEN ${hasSequences} THEN ${code}.owes_ceilings(_link, _keys <> '{}') END;
   _spans_links := _keys <> '{}' AND ${linksPerShard} > 1 AND ${code}.spans_links(_link, _oldest);
   IF ${isOld} AND _keys <> '{}' AND NOT (more OR _spans_links) THEN
     parcel := ${code}.with_other_moves(_link, ${code}.pack_at_once(_link, _keys));
@@ -453,7 +454,7 @@ END $switchback$;
 ${dropUnused}
 
 -- name: take
--- An earlier release's function may not give covered or held, and those names then find the outer columns.
-SELECT taken.* FROM (SELECT NULL::integer AS covered, NULL::integer[] AS held) absent,
-  LATERAL (SELECT admitted_at, reconciling, alone, epochs, more, covered, held::text[], ${columns}
+-- An earlier release's function may not give the last three, and those names then find the outer columns.
+SELECT taken.* FROM (SELECT NULL::integer AS covered, NULL::integer[] AS held, false AS owes_ceilings) absent,
+  LATERAL (SELECT admitted_at, reconciling, alone, epochs, more, covered, held::text[], owes_ceilings, ${columns}
     FROM ${code}.take(?, ?, ?::text[])) taken

@@ -62,7 +62,7 @@ DECLARE
   _relations oid[];
   _locked oid[];
 BEGIN
-  IF ${code}.may_be_ahead(_links) THEN
+  IF ${code}.has_untold_numbers() OR ${code}.may_be_ahead(_links) THEN
     RETURN true;
   ELSIF NOT ${code}.has_unsettled(_links) THEN
     RETURN false;

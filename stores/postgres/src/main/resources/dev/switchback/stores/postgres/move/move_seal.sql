@@ -201,7 +201,8 @@ END $switchback$;
 
 -- The holder has fired the deferred triggers, which must not run as this function's owner. There is no parcel if there
 -- is nothing to land. _lone is the key of a routed write that has changed nothing else, and so has noted nothing.
-CREATE FUNCTION ${code}.seal(_gaps bigint, _lone text) RETURNS ${code}.sealing
+-- _numbers is a report of the sequences that must land, with or without records.
+CREATE FUNCTION ${code}.seal(_gaps bigint, _lone text, _numbers text DEFAULT NULL) RETURNS ${code}.sealing
 LANGUAGE plpgsql ${pinned} AS $switchback$
 #variable_conflict use_column
 DECLARE
@@ -226,7 +227,7 @@ BEGIN
   END IF;
   IF _keys IS NULL THEN
     _ignored := ${code}.require_current(_gaps);
-    RETURN NULL;
+    RETURN CASE WHEN _numbers IS NOT NULL THEN ${code}.seal_numbers(_numbers) END;
   ELSIF coalesce(_lone, '') = '' THEN
     -- To measure a few records is to read them, so those are measured once they are packed.
     _ignored := concat(${code}.keep_to_link(_links[1]), ${code}.keep_to_link(_links[cardinality(_links)]),
@@ -238,6 +239,7 @@ BEGIN
   _packed := ${code}.pack(_links[1], _keys,
                           CASE WHEN coalesce(_lone, '') = '' THEN array_fill(_own, ARRAY[cardinality(_keys)]) END);
   _ignored := CASE WHEN octet_length(_packed.records) > ${unitBytes} THEN ${code}.require_portable(_keys) END;
+  _packed.sequences := coalesce(_numbers, _packed.sequences);
   RETURN ${code}.seal_packed(_links[1], _packed, _steps, _prepares, _gaps);
 END $switchback$;
 
@@ -247,6 +249,9 @@ DECLARE
   _gaps bigint := pg_catalog.current_setting(${held});
   _packed pg_catalog.text := pg_catalog.current_setting(${packed}, true);
 BEGIN
+  IF ${hasBlocks} THEN
+    PERFORM ${code}.require_in_blocks(${code}.used_sequences());
+  END IF;
   RETURN CASE WHEN _packed OPERATOR(pg_catalog.<>) ''
     THEN ${code}.seal_packed(pg_catalog.current_setting(${writtenLink})::integer, _packed::${code}.parcel, NULL,
                              false, _gaps)
@@ -257,19 +262,22 @@ END $switchback$;
 CREATE OR REPLACE FUNCTION ${sql}.seal(_gaps bigint, _pass text, OUT link text, OUT run text, OUT xid text,
                                        OUT stamps text, OUT prepare_as text, OUT parcel bytea)
 LANGUAGE plpgsql SECURITY DEFINER ${pinned} AS $switchback$
+DECLARE
+  _numbers text := CASE WHEN ${hasSequences} THEN ${code}.untold_numbers() END;
 BEGIN
-  IF pg_current_xact_id_if_assigned() IS NULL THEN
+  IF pg_current_xact_id_if_assigned() IS NULL AND _numbers IS NULL THEN
     RETURN;
   END IF;
   IF NOT EXISTS (SELECT FROM ${move}.pass WHERE pass = _pass)
-     AND NOT EXISTS (SELECT FROM ${move}.former_pass WHERE pass = _pass AND now() < begun_before) AND ${code}.has_written() THEN
+     AND NOT EXISTS (SELECT FROM ${move}.former_pass WHERE pass = _pass AND now() < begun_before)
+     AND (_numbers IS NOT NULL OR ${code}.has_written()) THEN
     RAISE insufficient_privilege USING MESSAGE = 'switchback: only a router''s SQL port may seal a transaction';
   END IF;
   IF current_setting('transaction_isolation') NOT LIKE 'read%committed' THEN
     PERFORM ${code}.require_no_rewrite(tables, true) FROM ${state}.state;
   END IF;
   PERFORM ${code}.require_two_copies(coalesce(${code}.written_catalog(), ${code}.changed_part()));
-  SELECT * INTO link, run, xid, stamps, prepare_as, parcel FROM ${code}.seal(_gaps, NULL);
+  SELECT * INTO link, run, xid, stamps, prepare_as, parcel FROM ${code}.seal(_gaps, NULL, _numbers);
 END $switchback$;
 
 CREATE OR REPLACE FUNCTION ${sql}.unseal() RETURNS void LANGUAGE plpgsql SECURITY DEFINER ${pinned} AS $switchback$
@@ -294,7 +302,7 @@ DECLARE
   _link integer;
 BEGIN
   -- Or this transaction's writes of the catalogs would count against the next one, in move_catalogs.sql.
-  PERFORM pg_stat_force_next_flush();
+  PERFORM pg_stat_force_next_flush(), set_config('switchback.first_link', _links[1]::text, false);
   IF current_setting('transaction_isolation') NOT LIKE 'read%committed' THEN
     RETURN;
   END IF;

@@ -1,4 +1,4 @@
--- What is done with a sequence's values. Only a few exact forms count as storing them as they are.
+-- Who draws from a sequence. Only a few exact forms count as storing its values as they are.
 
 -- name: assignment
 -- NEW.a := nextval('s'), also in coalesce(NEW.a, ...), or SELECT nextval('s') INTO NEW.a. It gives a, s, s and a.
@@ -37,121 +37,16 @@ SELECT DISTINCT sequence::regclass::text, coalesce(pg_partition_root(attrelid), 
        attname AS column, holds
 FROM (${drawn}) drawn ORDER BY 1, 2, 3, 4
 
--- name: computed
-WITH RECURSIVE s AS (SELECT oid, relname FROM pg_class WHERE oid = to_regclass(?)),
-drawn AS (SELECT * FROM (${drawn}) drawn WHERE sequence = (SELECT oid FROM s)),
--- The columns that get the values, also by a foreign key, as a partition's or an heir's, or under the same name in a view.
-carriers(relation, name) AS (
-  SELECT attrelid, attname FROM drawn
-  UNION
-  SELECT child.* FROM carriers JOIN pg_attribute a ON (a.attrelid, a.attname) = (relation, name), LATERAL (
-    SELECT inhrelid, name FROM pg_inherits WHERE inhparent = relation
-    UNION ALL
-    SELECT conrelid, c.attname FROM pg_constraint
-    JOIN pg_attribute c ON (c.attrelid, c.attnum) = (conrelid, conkey[array_position(confkey, a.attnum)])
-    WHERE confrelid = relation
-    UNION ALL
-    SELECT ev_class, name FROM pg_depend JOIN pg_rewrite w ON (w.tableoid, w.oid) = (classid, objid) AND ev_type = '1'
-    JOIN pg_class v ON v.oid = ev_class AND v.relnamespace::regnamespace::text !~ '^"?switchback'
-    WHERE (refclassid, refobjid, refobjsubid) = ('pg_class'::regclass, relation, a.attnum)) child),
-functions AS MATERIALIZED (
-  SELECT tableoid AS class, oid, lower(prosrc) AS source FROM pg_proc p
-  WHERE oid >= 16384 AND pronamespace::regnamespace::text !~ '^"?switchback' AND prorettype <> 'trigger'::regtype
-    AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (p.tableoid, p.oid, 'e'))),
--- The views and functions that read such a column.
-readers(class, id, code, word) AS (
-  SELECT code.*, name::text FROM carriers JOIN pg_class r ON r.oid = relation AND NOT r.relispartition, LATERAL (
-    SELECT r.tableoid, r.oid, pg_get_viewdef(r.oid) WHERE r.relkind IN ('v', 'm')
-    UNION ALL
-    SELECT class, oid, source FROM functions
-    WHERE CASE WHEN strpos(source, lower(r.relname)) > 0 THEN source ~* ('\m' || regexp_replace(r.relname, '(\W)', '\\\1', 'g') || '\M') END
-    UNION ALL
-    SELECT classid, objid, pg_get_function_sqlbody(objid)
-    FROM pg_attribute a JOIN pg_depend ON (refclassid, refobjid, refobjsubid) = (r.tableoid, a.attrelid, a.attnum)
-    WHERE (a.attrelid, a.attname) = (relation, name) AND (classid, objid) IN (SELECT class, oid FROM functions)) code),
--- Those, and the triggers and generated columns of those tables, each with every word that stands for the value in it.
-words(class, id, part, code, word) AS (
-  SELECT class, id, 0, code, word FROM readers
-  UNION
-  SELECT code.*, name::text FROM carriers JOIN pg_class r ON r.oid = relation, LATERAL (
-    SELECT p.tableoid, p.oid, 0, p.prosrc FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid AND NOT tgisinternal
-    WHERE tgrelid = relation OR (tgrelid IN (SELECT relation FROM carriers) AND strpos(p.prosrc, r.relname) > 0)
-    UNION ALL
-    SELECT r.tableoid, adrelid, adnum, pg_get_expr(adbin, adrelid)
-    FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
-    WHERE adrelid = relation AND attgenerated <> '' AND (relation, name) NOT IN (SELECT attrelid, attname FROM drawn)
-    ) code
-  UNION
-  -- A variable that is assigned or selected from such a word, but not one that is only looked up by it.
-  SELECT class, id, part, code, coalesce(m[1], m[4]) FROM words, regexp_matches(
-    regexp_replace(code, '--[^\n]*', '', 'g'),
-    $re$(?ix) (?:;|\m(?:declare|begin|then|else|loop)\M) \s* (?!(?:if|elsif|when|while|declare|begin)\M) (\w+)
-              (?:\s+[\w\s.%(),]*(?::=|\mdefault\M) | \s*:?=) ([^;]*)
-            | \mselect\M ([^;]*) \minto\s+(?:strict\s+)? (\w+)\M(?!\.)$re$, 'g') m
-  WHERE regexp_replace(coalesce(m[2], m[3]), '\mfrom\M.*', '', 'i')
-        ~* ('\m' || regexp_replace(word, '(\W)', '\\\1', 'g') || '\M')),
-found(class, id, part) AS (
-  -- Text with room for any number, alone or after a prefix, does as well as an integer.
-  SELECT 'pg_class'::regclass::oid, attrelid, attnum::integer FROM drawn
-  WHERE holds IS NULL AND CASE WHEN expression IS NULL THEN NOT atthasdef ELSE (
-    expression ~ '^\(?(''[^'']*''::text \|\| )?\(?nextval\([^(]*\)(\)::[a-z ]+)?\)?$'
-    AND letters >= 19 + length(coalesce(substring(expression FROM '''([^'']*)''::text'), ''))) IS NOT TRUE END
-  UNION
-  -- A generated column, or a trigger's assignment, that is computed from a column which holds the values.
-  SELECT 'pg_class'::regclass, f.adrelid, f.adnum
-  FROM drawn JOIN pg_depend d ON (d.refobjid, d.refobjsubid, d.deptype) = (attrelid, attnum, 'n')
-  JOIN pg_attrdef f ON (f.tableoid, f.oid) = (d.classid, d.objid)
-  UNION
-  SELECT p.tableoid, p.oid, 0 FROM drawn JOIN pg_trigger ON tgrelid = attrelid JOIN pg_proc p ON p.oid = tgfoid,
-       regexp_matches(regexp_replace(p.prosrc, ${assignment}, ';', 'g'),
-                      '(?i)(?:;|\m(?:begin|then|else|loop))\s*(?:--[^\n]*\n\s*)*new\.\S+\s*:?=([^;]*\([^;]*)', 'g') m
-  WHERE m[1] ~* ('\mnew\."?' || regexp_replace(attname, '(\W)', '\\\1', 'g') || '\M')
-  UNION
-  -- Any other code that cuts or folds the value, such as an UPDATE after the insert.
-  SELECT class, id, part FROM words, concat('"?\m', regexp_replace(word, '(\W)', '\\\1', 'g'), '\M"?') pattern
-  WHERE code ~* ('\m([lr]pad|left|right|substr|substring|to_char|mod)"?\s*\(([^;)]|\([^;()]*\))*' || pattern)
-     OR regexp_replace(code, '''[^''\n]*''', '', 'g')
-        ~* (pattern || '((\s*([-+*/#]\s*\w+|\)|::\w+))*\s*(%(?!(row)?type\M)|&)'
-                    || '|\s*::\s*(smallint|int2|(var)?char(acter)?( varying)?\s*\())')
-  UNION
-  SELECT p.tableoid, p.oid, 0 FROM s, pg_proc p
-  WHERE p.oid >= 16384 AND strpos(lower(p.prosrc), lower(s.relname)) > 0
-    AND regexp_replace(regexp_replace(p.prosrc, ${assignment}, ';', 'g'), '\mperform\s+nextval\s*\([^()]*\)\s*;', ';', 'gi')
-        ~* ('\m' || regexp_replace(s.relname, '(\W)', '\\\1', 'g') || '\M')
-  UNION
-  SELECT classid, objid, 0 FROM s JOIN pg_depend ON (refclassid, refobjid) = ('pg_class'::regclass, s.oid)
-  WHERE classid IN ('pg_proc'::regclass, 'pg_type'::regclass) AND deptype = 'n')
-SELECT DISTINCT holder.identity AS holder, named.identity AS label,
-       (class, id) IN (SELECT class, id FROM readers) AS is_reader
-FROM found, pg_identify_object(class, id, part) named,
-     pg_identify_object(class, CASE WHEN part > 0 THEN coalesce(pg_partition_root(id), id) ELSE id END, 0) holder
-ORDER BY 1, 2
-
--- name: fixed_widths
--- All code in the database that gives some number a width.
--- The value is not followed there, since it can come by any way, also through the application.
-WITH code(class, id, part, text) AS (
-  SELECT tableoid, oid, 0, coalesce(pg_get_function_sqlbody(oid), prosrc) FROM pg_proc
-  WHERE oid >= 16384 AND pronamespace::regnamespace::text !~ '^"?switchback'
-  UNION ALL
-  SELECT 'pg_class'::regclass, adrelid, adnum, pg_get_expr(adbin, adrelid)
-  FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) WHERE attgenerated <> ''
-  UNION ALL
-  SELECT tableoid, oid, 0, pg_get_viewdef(oid) FROM pg_class WHERE oid >= 16384 AND relkind IN ('v', 'm')),
-cuts AS MATERIALIZED (
-  SELECT class, id, part, coalesce(m[1]::integer, length(m[2]), length(m[3]), length(m[4])) AS digits
-  FROM code, regexp_matches(text,
-    $re$(?ix) \mlpad"?\s*\( (?:[^;(),] | \( (?:[^;()] | \( (?:[^;()] | \([^;()]*\))* \))* \))* , \s*(\d\d?)\M
-            | ,\s*'(?:fm)?([09]+)'(?:::text)?\s*\)
-            | '(0+)'(?:::text)?\s*\|\|
-            | (?:% | \mmod\s*\((?:[^;(),] | \([^;()]*\))*,) \s*\(?1(0+)\M$re$, 'g') m
-  WHERE NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (class, id, 'e')))
-SELECT DISTINCT named.identity AS label, (10::numeric ^ digits)::bigint AS too_wide
-FROM cuts, pg_identify_object(class, id, part) named WHERE digits BETWEEN 4 AND 18 AND named.schema !~ '^switchback'
-ORDER BY 1
-
--- name: all
-SELECT oid::regclass::text FROM pg_class WHERE relkind = 'S' AND relpersistence <> 't'
+-- name: may_stay
+-- Whether the old store may go on drawing from the sequence seqrelid: no moving column owns it, or something else names it.
+(NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, refclassid) = ('pg_class'::regclass, seqrelid, classid) AND refobjid = ANY (${tables}))
+ OR EXISTS (SELECT FROM pg_depend LEFT JOIN pg_attrdef d ON (d.tableoid, d.oid) = (classid, objid)
+            WHERE (refclassid, refobjid) = ('pg_class'::regclass, seqrelid)
+              AND (coalesce(pg_partition_root(adrelid), adrelid) = ANY (${tables})) IS NOT TRUE
+              AND (SELECT relnamespace::regnamespace::text !~ '^"?switchback' FROM pg_class WHERE oid = adrelid) IS NOT FALSE)
+ OR EXISTS (SELECT FROM pg_proc WHERE oid >= 16384 AND pronamespace::regnamespace::text !~ '^"?switchback[a-z]*_'
+              AND (strpos(lower(prosrc), (SELECT lower(relname) FROM pg_class WHERE oid = seqrelid)) > 0
+                   OR prosrc ~* 'pg_get_serial_sequence' AND prosrc ~* 'nextval')))
 
 -- name: called
 -- Those in this schema that may have been drawn from, though nothing in the database uses or names them.

@@ -114,7 +114,8 @@ FROM (${values}) seen
 
 -- name: cap_sequence
 DO $switchback$ BEGIN
-  IF (SELECT seqmax FROM pg_sequence WHERE seqrelid = to_regclass(${literal})) ${condition} THEN
+  IF (SELECT seqmax FROM pg_sequence WHERE seqrelid = to_regclass(${literal})
+        AND (pg_sequence_last_value(seqrelid) > ${max}) IS NOT TRUE) ${condition} THEN
     ALTER SEQUENCE ${name} MAXVALUE ${max};
   END IF;
 END $switchback$;

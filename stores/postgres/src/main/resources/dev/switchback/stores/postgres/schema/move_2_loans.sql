@@ -1,4 +1,4 @@
--- For move_loans.sql.
+-- Release 0.6 lent sequences by this. Only the step to format 4 reads it.
 CREATE TABLE ${move}.loans (
   name text PRIMARY KEY,
   lent_at bigint NOT NULL,  -- the cutover's epoch

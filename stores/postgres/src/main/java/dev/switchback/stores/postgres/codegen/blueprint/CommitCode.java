@@ -40,6 +40,7 @@ public final class CommitCode {
                 template.render("move/move_preparing#functions"),
                 template.render("move/move_catalogs#functions"),
                 template.render("move/move_seal#functions"),
+                template.render("move/move_ceilings#seal"),
                 template.render("move/move_guests#functions"),
                 template.render("move/move_reads#functions"));
     }

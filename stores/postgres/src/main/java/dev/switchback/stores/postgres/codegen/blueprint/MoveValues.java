@@ -4,6 +4,7 @@ import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.jdbc.OtherMoves;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.model.Move;
+import dev.switchback.stores.postgres.model.MoveSchema;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Sql;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
@@ -41,6 +42,7 @@ public final class MoveValues {
                 .with("sequences", Sql.textArray(sequences))
                 .with("hasOneLink", move.hasOneLink())
                 .with("hasSequences", !sequences.isEmpty())
+                .with("hasBlocks", move.transplant().sequences().stream().anyMatch(MoveSchema.Sequence::hasABlock))
                 .with("landing", new TrustCode(keys.names()).landing());
     }
 

@@ -18,7 +18,12 @@ public record GateCode(Blueprint blueprint) {
         SqlTemplate template = base.with("dataset", Sql.literal(names.dataset()))
                 .with("isOldOfGroup", isOldOfGroup)
                 .with("requireOnlyMembers", isOldOfGroup ? base.render("move/move_outsiders#before_commit") : "")
-                .with("packAhead", isOld ? base.render("move/move_packed#before_commit") : "")
+                .with(
+                        "packAhead",
+                        isOld
+                                ? base.render("move/move_packed#before_commit") + "\n"
+                                        + base.render("move/move_ceilings#before_commit")
+                                : "")
                 .with("formsOfOutsiders", isOldOfGroup ? base.render("move/move_outsiders#before_commits") : "''")
                 .with("keepOutsiders", isOldOfGroup ? base.render("move/move_outsiders#after_commits") : "")
                 .with("eventTriggers", DeferredDrops.eventTriggers())

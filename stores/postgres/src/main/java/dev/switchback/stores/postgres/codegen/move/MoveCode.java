@@ -21,7 +21,6 @@ import dev.switchback.stores.postgres.jdbc.Errors;
 import dev.switchback.stores.postgres.jdbc.FurtherRecords;
 import dev.switchback.stores.postgres.jdbc.OtherMoves;
 import dev.switchback.stores.postgres.model.Move;
-import dev.switchback.stores.postgres.model.Skips;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Sql;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
@@ -77,28 +76,14 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
                                 "placementAsKey",
                                 "_placement::" + Keys.typeOf(keys.columns().get(column)) + " AS k" + (column + 1))
                         .render("move/move_fences#functions")
-                + "\n"
-                + blueprint
-                        .template()
-                        .with("advance", new SqlTemplate().render("model/skips#advance"))
-                        .render("move/move_sequences#functions")
+                + "\n" + new SequenceCode(blueprint, move).functions()
                 + "\n" + blueprint.template().render("move/move_alone#functions")
                 + "\n"
                 + blueprint
                         .template()
                         .with("views", new SqlTemplate().render("move/move_refreshes#views"))
                         .render("move/move_refreshes#functions")
-                + (blueprint.isOfAGroup() ? "\n" + outsiders() : "")
-                + "\n" + blocksAndLoans();
-    }
-
-    private String blocksAndLoans() {
-        SqlTemplate values = new Skips(blueprint.keys().names())
-                .addTo(blueprint.template())
-                .with("tables", Sql.textArray(blueprint.tableNames()) + "::regclass[]")
-                .with("lends", blueprint.isOfAGroup())
-                .with("movesWhole", WholeDatabase.isHeldBy(blueprint.old().layout()));
-        return values.render("move/move_blocks#functions") + "\n" + values.render("move/move_loans#functions");
+                + (blueprint.isOfAGroup() ? "\n" + outsiders() : "");
     }
 
     private String outsiders() {

@@ -133,15 +133,15 @@ BEGIN
 ${keepOutsiders}
 END $switchback$;
 
--- Whether the session may have read a write of these links that the new store lacks. Serializable writers that read the
+-- Whether the session may have read a write of these links that the new store lacks, or drawn a number that it lacks. Serializable writers that read the
 -- outbox would fail each other.
 CREATE OR REPLACE FUNCTION ${sql}.unsettled(links integer[]) RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET jit = off
 SET plan_cache_mode = force_generic_plan AS $switchback$
 BEGIN
   -- The flush keeps this transaction's scans from counting against the next one, in met_unsettled_table.
-  RETURN CASE WHEN current_setting('transaction_isolation') = 'serializable' OR ${code}.may_be_ahead(links)
-                   OR ${code}.has_unsettled(links) AND NOT ${code}.has_only_altered(links)
+  RETURN CASE WHEN ${code}.has_untold_numbers() OR current_setting('transaction_isolation') = 'serializable'
+                   OR ${code}.may_be_ahead(links) OR ${code}.has_unsettled(links) AND NOT ${code}.has_only_altered(links)
               THEN pg_stat_force_next_flush() IS NOT NULL ELSE false END;
 END $switchback$;
 
@@ -210,6 +210,7 @@ END $switchback$;
 
 CREATE FUNCTION ${code}.has_unsettled(_links integer[]) RETURNS boolean RETURN false;
 CREATE FUNCTION ${code}.may_be_ahead(_links integer[]) RETURNS boolean RETURN false;
+CREATE FUNCTION ${code}.has_untold_numbers() RETURNS boolean RETURN false;
 CREATE FUNCTION ${code}.has_only_altered(_links integer[]) RETURNS boolean RETURN false;
 
 -- name: in_a_move
