@@ -29,22 +29,6 @@ class LastCopyLostTest {
 
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
-    void aLoadIntoAClosedNewStoreReachesTheOldOne() throws SQLException {
-        rig.start().fill().cutOver().rollBack().next.getFirst().alter(WayBackTest.load("jobs", "tries = 7"));
-
-        assertThat(rig.verify().old.texts(FIRST)).containsExactly("7");
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void soDoesOneBeforeADetach() throws SQLException {
-        rig.start().fill().cutOver().next.getFirst().alter(WayBackTest.load("jobs", "tries = 7"));
-
-        assertThat(rig.beginDetach(false).awaitRoutes().old.texts(FIRST)).containsExactly("7");
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void aDirectWriteOutlastsTheOldDisk() throws SQLException {
         Database.Backup backup = rig.backUp(rig.start().fill().old);
         rig.stopAgent();

@@ -94,6 +94,9 @@ record MoveInstaller(DatasetShard datasetShard, Move move, LockAttempt attempt) 
             }
         });
         try (Session session = datasetShard.server().background()) {
+            if (move.isOld()) {
+                PostgresLoads.renewMarksOfOldStore(session, datasetShard.names());
+            }
             String fingerprint =
                     session.texts(template.fill("SELECT ${code}.fingerprint()")).getFirst();
             if (session.isTrue(template.fill("SELECT EXISTS (SELECT FROM ${move}.fences WHERE authority)"))) {

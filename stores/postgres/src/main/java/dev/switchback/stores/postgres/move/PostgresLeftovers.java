@@ -98,6 +98,7 @@ public record PostgresLeftovers(DatasetShard datasetShard, Predicate<Moving> isM
         String drop = dropOldTables(session, installed, moving);
         return requireNothingNew()
                 + salvage.ofTablesAndOutbox(installed.tables())
+                + salvage.ofLoaded(PostgresLoads.sinceTheVerdict(session, datasetShard.names()))
                 + new Skips(datasetShard.names()).atContract()
                 + DeferredDrops.dropSchemasOf(datasetShard.names())
                 + drop

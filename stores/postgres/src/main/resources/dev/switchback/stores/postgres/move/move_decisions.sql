@@ -17,6 +17,7 @@ DECLARE
   _reason text;
   _context text;
   _constraint text;
+  _loads text;
   _ignored text;
 BEGIN
   SELECT array_agg(key), array_agg(record) INTO _keys, _records FROM unnest(_items);
@@ -26,11 +27,15 @@ BEGIN
       IF ${code}.owes() THEN
         PERFORM ${code}.save_owed(_keys);
       END IF;
+      _loads := CASE WHEN ${code}.held_loads() IS NOT NULL THEN ${code}.save_loaded(_keys) END;
       IF ${code}.set_versions(_items) < cardinality(_items) THEN
         RAISE serialization_failure USING MESSAGE = 'the old store has a later write of one of its records';
       END IF;
       _ignored := CASE WHEN _cascades = 'always' AND NOT _replace THEN ${code}.store_one(_keys[1], _records[1])
                        ELSE ${code}.put(_keys, _records, _replace, _cascades, _steps) END;
+      IF (${code}.held_loads())[1] IS DISTINCT FROM _loads THEN
+        PERFORM ${code}.refuse_overtaken_landing();
+      END IF;
       _ignored := ${code}.note_changed(_link, _keys);
       RETURN NULL;
     EXCEPTION WHEN OTHERS OR query_canceled OR assert_failure THEN

@@ -294,6 +294,7 @@ DECLARE
   _items ${code}.item[];
   _undoing text;
   _waking text;
+  _loads text;
 BEGIN
   _items := ARRAY(
     SELECT i FROM unnest(${code}.unpack(_parcel)) i, LATERAL (SELECT (i.key).*) k
@@ -318,11 +319,17 @@ BEGIN
     IF ${code}.owes() THEN
       PERFORM ${code}.save_owed(ARRAY(SELECT key FROM unnest(_items)));
     END IF;
+    IF ${code}.held_loads() IS NOT NULL THEN
+      _loads := ${code}.save_loaded(ARRAY(SELECT key FROM unnest(_items)));
+    END IF;
     IF ${isOld} AND EXISTS (SELECT FROM ${move}.links WHERE link = _link AND reconciling) THEN
       _waking := ${code}.hush_new_triggers();
     END IF;
     _undoing := CASE WHEN starts_with(_parcel.unfit, '+') THEN ${code}.lend_values(_parcel) END;
     _doubt := ${code}.store_items(_link, _items);
+    IF (${code}.held_loads())[1] IS DISTINCT FROM _loads THEN
+      PERFORM ${code}.refuse_overtaken_landing();
+    END IF;
     IF starts_with(_parcel.unfit, '+') THEN
       PERFORM ${code}.hold_back_added(_parcel);
     END IF;

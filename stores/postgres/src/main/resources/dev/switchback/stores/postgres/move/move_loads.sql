@@ -1,4 +1,5 @@
--- What has reached a move's new store past our triggers, as bypasses.sql tells. A rollback takes that to the old store first.
+-- What has reached a move's new store past our triggers, as bypasses.sql tells. A rollback takes that to the old store first. What
+-- no rollback has carried is saved before a landing replaces it, and kept before its table is dropped.
 
 -- name: functions
 -- How far each link has been compared and mended since our triggers came to have this mark.
@@ -31,6 +32,79 @@ BEGIN
   END IF;
 END $switchback$;
 
+-- Null, or a mark of the loads that only this store may have, and then their tables. Volatile for the sake of a new snapshot.
+CREATE FUNCTION ${code}.held_loads_now() RETURNS text[] LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $switchback$
+DECLARE
+  _tables text[] := ARRAY(TABLE ${code}.bypassed);
+BEGIN
+  IF _tables = '{}' THEN
+    RETURN NULL;
+  END IF;
+  RETURN (SELECT md5(string_agg(concat(${code}.capture_mark(id)), ' ' ORDER BY id)) || array_agg(DISTINCT relation)
+          FROM (${loaded}) l, LATERAL (SELECT to_regclass(relation) UNION SELECT relid FROM pg_partition_tree(to_regclass(relation))) m(id)
+          WHERE relation = ANY (_tables) HAVING count(*) > 0);
+END $switchback$;
+
+CREATE FUNCTION ${code}.held_loads_when_planned() RETURNS text[] LANGUAGE plpgsql IMMUTABLE AS $switchback$
+BEGIN
+  RETURN ${code}.held_loads_now();
+END $switchback$;
+
+-- The same, asked once for each plan. watch_for_loads writes its body.
+CREATE FUNCTION ${code}.held_loads() RETURNS text[] LANGUAGE sql STABLE AS 'SELECT NULL::text[]';
+
+-- The branch that never runs makes a plan depend on the tables, and locks none. So it is made again when their triggers change.
+-- Numbers outlast a rename, and a dropped partition. A restore from a dump has this run again.
+CREATE FUNCTION ${code}.watch_for_loads() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $switchback$
+DECLARE
+  _body text := (
+    SELECT format('SELECT CASE WHEN pg_catalog.pg_backend_pid() IS NOT NULL THEN %s.held_loads_when_planned()'
+                  ' ELSE ARRAY[pg_catalog.cardinality(ARRAY[pg_catalog.pg_backend_pid()::pg_catalog.regclass%s])::pg_catalog.text] END',
+                  ${codeName}, string_agg(format(', %L::pg_catalog.regclass', id::oid), '' ORDER BY id))
+    FROM ${state}.trigger_marks, LATERAL (SELECT to_regclass(relation) UNION SELECT relid FROM pg_partition_tree(to_regclass(relation))) m(id));
+BEGIN
+  IF _body <> (SELECT prosrc FROM pg_proc WHERE oid = to_regproc(${codeName} || '.held_loads')) THEN
+    EXECUTE format('CREATE OR REPLACE FUNCTION %s.held_loads() RETURNS text[] LANGUAGE sql STABLE AS %L', ${codeName}, _body);
+  END IF;
+END $switchback$;
+
+CREATE TABLE ${code}.loads_saved (${keyDefinition}, mark text NOT NULL, PRIMARY KEY (${keyNames}));
+
+CREATE FUNCTION ${code}.note_saved(_keys ${code}.key[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  INSERT INTO ${code}.loads_saved SELECT DISTINCT k.*, (${code}.held_loads())[1] FROM unnest(_keys) k
+  ON CONFLICT (${keyNames}) DO UPDATE SET mark = excluded.mark;
+END $switchback$;
+
+-- Before a landing replaces these records. Nothing tells which rows a load has written, so each record is saved once for each mark,
+-- and every time while a trigger is off. The load then waits for the landing, or the landing for it. Gives the mark.
+CREATE FUNCTION ${code}.save_loaded(_keys ${code}.key[]) RETURNS text LANGUAGE plpgsql AS $switchback$
+#variable_conflict use_column
+DECLARE
+  _loads text[] := ${code}.held_loads();
+  _loading text[];
+BEGIN
+  -- A group's key begins with its table.
+  _keys := ARRAY(SELECT ROW(k.*)::${code}.key FROM unnest(_keys) k WHERE to_regtype(${codeName} || '.member') IS NULL OR k.k1::text = ANY (_loads[2:]));
+  _loading := ARRAY(
+    SELECT name FROM unnest(_loads[2:]) name WHERE _keys <> '{}' AND EXISTS (
+      SELECT FROM pg_trigger WHERE tgrelid IN (SELECT to_regclass(name) UNION SELECT relid FROM pg_partition_tree(to_regclass(name)))
+        AND tgname IN ('switchback_insert', 'switchback_update', 'switchback_delete') AND tgenabled IN ('D', 'R')) ORDER BY 1);
+  IF _loading <> '{}' THEN
+    EXECUTE format('LOCK %s IN SHARE ROW EXCLUSIVE MODE', array_to_string(_loading, ', '));
+  END IF;
+  PERFORM ${code}.save_rows(ARRAY(
+    SELECT unnest(${code}.parts_of(ROW(k.*)::${code}.key)) FROM unnest(_keys) k
+    WHERE _loading <> '{}' OR NOT EXISTS (SELECT FROM ${code}.loads_saved t WHERE ${versionMatches} AND mark = _loads[1] OFFSET 0)));
+  RETURN _loads[1];
+END $switchback$;
+
+-- After the landing, if a load has committed while it waited for its table. It is then tried again.
+CREATE FUNCTION ${code}.refuse_overtaken_landing() RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  RAISE lock_not_available USING MESSAGE = 'our triggers were turned off or on during the landing';
+END $switchback$;
+
 -- name: note_seen
 INSERT INTO ${code}.loads_seen
 SELECT link, max(epoch), (SELECT mark FROM (${uncarried}) u WHERE u.link = f.link) FROM ${move}.fences f WHERE link = ? AND authority GROUP BY link
@@ -46,10 +120,27 @@ DO $switchback$ BEGIN
 END $switchback$;
 
 -- name: only_here
--- The tables of a store that has served, whose loads no rollback has carried.
-SELECT relation FROM (${loaded}) l JOIN ${code}.bypassed USING (relation)
-WHERE EXISTS (SELECT FROM (${uncarried}) u
-              WHERE link IN (SELECT link FROM ${code}.loads_seen UNION SELECT link FROM ${move}.fences WHERE authority))
+-- The tables whose loads no rollback has carried, and no verdict has found equal.
+SELECT relation FROM (${loaded}) l JOIN ${code}.bypassed USING (relation) WHERE EXISTS (${uncarried})
+
+-- name: since_the_round
+-- The same in an old store, which does not know the verdict. Contract had one, and the marks are from the beginning of its round.
+SELECT relation FROM ${state}.trigger_marks m, ${code}.capture_mark(to_regclass(relation)) now
+WHERE mark <> now AND split_part(mark, ' ', 1) = split_part(now, ' ', 1)
+   OR EXISTS (SELECT FROM ${state}.partition_marks p JOIN pg_trigger g ON g.oid = p.copy WHERE p.relation = m.relation AND p.mark NOT IN ('left', g.xmin::text))
+
+-- name: as_an_old_stores_round_begins
+-- The round compares what was loaded so far. While this store serves, no landing can replace that meanwhile.
+DO $switchback$ BEGIN
+  UPDATE ${state}.trigger_marks
+  SET bypassed = EXISTS (SELECT FROM ${move}.fences WHERE NOT authority) AND relation IN (${loaded}), mark = ${code}.capture_mark(to_regclass(relation))
+  WHERE relation IN (TABLE ${code}.bypassed);
+  IF FOUND THEN
+    DELETE FROM ${state}.partition_marks;
+    PERFORM ${code}.mark_new_partitions();
+    ALTER FUNCTION ${code}.held_loads STABLE;
+  END IF;
+END $switchback$;
 
 -- name: was_unwatched
 -- Until 0.6 a new store kept no marks, so one that is serving may have taken anything.
@@ -117,5 +208,9 @@ DO $switchback$ BEGIN
     DELETE FROM ${code}.loads_presumed;
     DELETE FROM ${state}.partition_marks;
     PERFORM ${code}.mark_new_partitions();
+    IF to_regproc(${codeName} || '.held_loads') IS NOT NULL THEN
+      -- So that its callers are planned again.
+      ALTER FUNCTION ${code}.held_loads STABLE;
+    END IF;
   END IF;
 END $switchback$;

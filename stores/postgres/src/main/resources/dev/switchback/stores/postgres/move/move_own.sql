@@ -77,7 +77,7 @@ DECLARE
   _ignored text := concat(pg_advisory_xact_lock_shared(${structureLock}), pg_advisory_xact_lock_shared(${carrierLock}),
                           set_config(${landing}, 'on', true), ${pinMoney});
 BEGIN
-  IF _amendment::integer <> ${code}.amendment() OR ${code}.owes() THEN
+  IF _amendment::integer <> ${code}.amendment() OR ${code}.owes() OR ${code}.held_loads() IS NOT NULL THEN
     RETURN false;
   END IF;
   k := _key;
@@ -101,6 +101,9 @@ BEGIN
          WHEN ${isOld} THEN ${code}.note_sequences_ahead(_link, _sequences::bigint[])
          ELSE ${code}.note_sequences(_link, _sequences::bigint[]) END,
     ${hearWarnings});
+  IF ${code}.held_loads() IS NOT NULL THEN
+    PERFORM ${code}.refuse_overtaken_landing();
+  END IF;
   RETURN true;
 EXCEPTION WHEN OTHERS THEN
   RETURN false;

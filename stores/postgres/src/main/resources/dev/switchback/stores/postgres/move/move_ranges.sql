@@ -290,6 +290,9 @@ CREATE FUNCTION ${code}.save_rows(_parts text[]) RETURNS void LANGUAGE plpgsql $
 BEGIN
   INSERT INTO ${state}.repairs (label, rows)
   SELECT ${code}.label_of(ROW(k.*)::${code}.key), jsonb_build_object(${everyRow}) FROM unnest(${code}.keys_of(_parts)) k;
+  IF ${code}.held_loads() IS NOT NULL THEN
+    PERFORM ${code}.note_saved(${code}.keys_of(_parts));
+  END IF;
 END $switchback$;
 
 CREATE FUNCTION ${code}.is_served(k ${code}.key) RETURNS boolean LANGUAGE sql STABLE AS $switchback$

@@ -81,7 +81,7 @@ public record UntriggeredWrites(Blueprint blueprint) {
     /** The statements that create or replace our triggers, between those that tell this change from anyone else's. */
     public String around(String arming) {
         boolean isNewStore = blueprint.move() != null && !blueprint.move().isOld();
-        List<String> watched = blueprint.migration() != null || isNewStore ? blueprint.tableNames() : List.of();
+        List<String> watched = blueprint.next() != null ? blueprint.tableNames() : List.of();
         SqlTemplate loads =
                 blueprint.template().with("hasEvidence", blueprint.template().render("move/move_loads#has_evidence"));
         return String.join(

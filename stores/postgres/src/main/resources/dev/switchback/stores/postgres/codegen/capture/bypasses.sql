@@ -13,6 +13,9 @@ BEGIN
   FROM ${state}.trigger_marks JOIN pg_inherits ON pg_partition_root(inhrelid) = to_regclass(relation)
   JOIN pg_trigger g ON g.tgrelid = inhrelid AND g.tgname IN ('switchback_insert', 'switchback_update', 'switchback_delete') ORDER BY 1
   ON CONFLICT DO NOTHING;
+  IF to_regproc(${codeName} || '.watch_for_loads') IS NOT NULL THEN
+    PERFORM ${code}.watch_for_loads();
+  END IF;
 END $switchback$;
 
 -- name: functions
