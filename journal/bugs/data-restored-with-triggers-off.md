@@ -15,7 +15,8 @@ The question is asked when a statement is planned, and altering the trigger has 
 | Compare the fences' file | `DELETE` keeps it. |
 | A check constraint with a side effect | It fires with the triggers off, but also in the middle of every ordinary restore. |
 
-A transaction above READ COMMITTED does not ask. Its snapshot could show the trigger from before a readmit, and its session would then keep a plan that is closed for good. The next look closes the shard for it too.
+Above READ COMMITTED the snapshot may show the trigger's row from before the restore, or from before the readmit. Taking the second for a change would leave that session a plan that is closed for good,
+so at first such transactions did not ask at all. Now they ask whether the row's replacer has committed, and if so, whether the arming came after the row that they see.
 
 A restore of the user's tables alone is a load with our triggers off. That voids the verdict as before, and `verify` names the records.
 

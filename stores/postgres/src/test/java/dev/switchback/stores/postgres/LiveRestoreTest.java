@@ -7,6 +7,7 @@ import dev.switchback.protocol.Json;
 import dev.switchback.protocol.Version;
 import dev.switchback.protocol.data.Operation;
 import dev.switchback.stores.postgres.sql.Sql;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -78,6 +79,26 @@ class LiveRestoreTest {
                     .isInstanceOf(SQLException.class);
             assertThat(rig.startAgent().readmit().awaitRoutes().old.texts("SELECT tries FROM jobs"))
                     .containsExactly("7");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aboveReadCommittedItIsNoticedTooAndAnOldSnapshotClosesNoSessionForGood(boolean snapshotIsOlder) throws SQLException {
+        String atHome = "PREPARE at_home AS SELECT 1 / switchback_things.is_at_home('none')::integer; EXECUTE at_home";
+        String snapshot = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1";
+        try (Rig rig = Rig.ofCase(SPLIT).adopt();
+                Connection early = rig.database.connectOwner();
+                Connection late = rig.database.connectOwner()) {
+            Database.execute(early, snapshotIsOlder ? snapshot : "");
+            Database.execute(late, snapshot);
+            rig.database.alter("ALTER TABLE switchback_things.fences DISABLE TRIGGER USER");
+
+            assertThatThrownBy(() -> Database.execute(early, (snapshotIsOlder ? "" : snapshot + ";") + atHome)).hasMessageContaining("division by zero");
+
+            Database.execute(early, "ROLLBACK");
+            rig.readmit();
+            Database.execute(late, atHome + "; COMMIT; EXECUTE at_home");
         }
     }
 

@@ -14,11 +14,21 @@ BEGIN
 END $switchback$;
 REVOKE ALL ON FUNCTION ${state}.leave_home FROM PUBLIC;
 
--- Or else it turns that trigger off, which writes the trigger's row. Volatile for the sake of a new snapshot. Where there can be none, only a look tells.
+-- Or else it turns that trigger off, which writes the trigger's row. Volatile for the sake of a new snapshot. Above READ COMMITTED
+-- there is none, so the row may have been replaced since, or be from before the trigger was armed.
 CREATE OR REPLACE FUNCTION ${state}.is_watched_now(_fences regclass, _armed_by text) RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $switchback$
+DECLARE
+  _near bigint := pg_snapshot_xmax(pg_current_snapshot())::text;
+  _seen record;
+  _is_replaced boolean;
 BEGIN
-  RETURN current_setting('transaction_isolation') NOT LIKE 'read%committed'
-    OR EXISTS (SELECT FROM pg_trigger WHERE (tgrelid, tgname) = (_fences, 'emptied') AND xmin::text = _armed_by);
+  SELECT xmin, xmax::text::bigint INTO _seen FROM pg_trigger WHERE (tgrelid, tgname) = (_fences, 'emptied');
+  IF current_setting('transaction_isolation') LIKE 'read%committed' OR NOT FOUND THEN
+    RETURN coalesce(_seen.xmin::text = _armed_by, current_setting('transaction_isolation') NOT LIKE 'read%committed');
+  END IF;
+  -- The id with its epoch.
+  _is_replaced := CASE WHEN _seen.xmax <> 0 THEN pg_xact_status((_near + (_seen.xmax - _near)::bit(32)::integer)::text::xid8) END = 'committed';
+  RETURN CASE WHEN _is_replaced THEN age(_armed_by::xid) < age(_seen.xmin) ELSE _seen.xmin::text = _armed_by END;
 END $switchback$;
 
 -- IMMUTABLE has the planner put the table in the call's place, so a plan asks once, and is made again when the table's triggers change.
@@ -63,6 +73,9 @@ BEGIN
   DELETE FROM ${state}.boot WHERE NOT ${state}.is_at_home(token) RETURNING token INTO _left;
   IF NOT ${state}.is_at_home('none') THEN
     PERFORM ${code}.make_home(coalesce(_left, ''));
+  END IF;
+  IF to_regproc(${codeName} || '.watch_for_loads') IS NOT NULL THEN
+    PERFORM ${code}.watch_for_loads();
   END IF;
   PERFORM ${code}.turn_gate(true);
 END $switchback$;
