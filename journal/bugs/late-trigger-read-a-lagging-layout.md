@@ -18,8 +18,9 @@ It refuses the write if one of them is on a table that the transaction has locke
 ## Cost
 Nothing in a split with no lag, where the condition is a constant. With one, a catalog query for each statement, which was not timed.
 
-## What is left
-Until the next look nothing notices a change of a function that a passed trigger only calls, a table that has just been tied in by a new foreign key, or a declaration that no longer fits its code.
+## What the first version missed
+Until the next look it did not notice a change of a function that a passed trigger only calls, a table that a new foreign key had tied in, or a declaration that no longer fitted its code.
+A mark now covers every function that the table's triggers name, at any depth. Each tied table has a mark of its keys, and while that differs, the triggers of every written table are judged. A declaration counts only once a look has read it.
 
 ## Test
-`StaleReadsTest.aWriteThatMayRunOneIsRefusedFromItsFirstMoment` and `soIsARoutedOne`.
+`StaleReadsTest.aWriteThatMayRunOneIsRefusedFromItsFirstMoment` and the two cases after it.

@@ -84,7 +84,8 @@ class LiveRestoreTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aboveReadCommittedItIsNoticedTooAndAnOldSnapshotClosesNoSessionForGood(boolean snapshotIsOlder) throws SQLException {
+    void aboveReadCommittedItIsNoticedTooAndAnOldSnapshotClosesNoSessionForGood(boolean snapshotIsOlder)
+            throws SQLException {
         String atHome = "PREPARE at_home AS SELECT 1 / switchback_things.is_at_home('none')::integer; EXECUTE at_home";
         String snapshot = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1";
         try (Rig rig = Rig.ofCase(SPLIT).adopt();
@@ -94,7 +95,8 @@ class LiveRestoreTest {
             Database.execute(late, snapshot);
             rig.database.alter("ALTER TABLE switchback_things.fences DISABLE TRIGGER USER");
 
-            assertThatThrownBy(() -> Database.execute(early, (snapshotIsOlder ? "" : snapshot + ";") + atHome)).hasMessageContaining("division by zero");
+            assertThatThrownBy(() -> Database.execute(early, (snapshotIsOlder ? "" : snapshot + ";") + atHome))
+                    .hasMessageContaining("division by zero");
 
             Database.execute(early, "ROLLBACK");
             rig.readmit();

@@ -91,9 +91,26 @@ class StaleReadsTest {
             assertThat(rig.mirror().faults()).isEmpty();
             rig.database.alter(
                     "CREATE OR REPLACE FUNCTION help() RETURNS void LANGUAGE sql AS 'SELECT FROM public.staff; SELECT NULL::void'");
+            assertRefused(rig, "DELETE FROM years WHERE year = 3");
             rig.look();
             assertRefused(rig, "DELETE FROM years WHERE year = 3");
             assertThat(rig.rollBack().database.texts("SELECT terms FROM staff")).containsExactly("{3}");
+        }
+    }
+
+    @Test
+    void soIsOneThatRunsItThroughANewForeignKey() throws SQLException {
+        try (Rig rig = new Rig(schema("unrelated", "PERFORM FROM staff"), Json.MAPPER.readTree("{\"staff\": [\"id\"]}"))
+                .adopt()) {
+            rig.database.alter("""
+                    INSERT INTO years VALUES (1); INSERT INTO terms VALUES ('1', 1); INSERT INTO staff VALUES (1, 'a', '{1}');
+                    INSERT INTO unrelated VALUES (1); ALTER TRIGGER look ON unrelated RENAME TO late""");
+            rig.migrate(plan("REFERENCES terms ON DELETE CASCADE", "'same'")).look();
+
+            rig.database.alter("ALTER TABLE unrelated ADD FOREIGN KEY (n) REFERENCES years ON DELETE CASCADE");
+
+            assertRefused(rig, "DELETE FROM years");
+            rig.database.write("UPDATE staff SET name = 'b'");
         }
     }
 

@@ -44,7 +44,8 @@ class UncarriedLoadsTest {
 
         assertThat(saved()).containsExactly("1 7", "2 7");
         assertThat(rig.verify().faultyKeys("differences")).containsExactly("3");
-        assertThat(rig.repair(RepairSource.NEW).old.texts("SELECT tries FROM jobs ORDER BY id")).containsExactly("2", "7");
+        assertThat(rig.repair(RepairSource.NEW).old.texts("SELECT tries FROM jobs ORDER BY id"))
+                .containsExactly("2", "7");
 
         List<String> soFar = saved();
         rig.verify();
@@ -68,8 +69,12 @@ class UncarriedLoadsTest {
         Rig.served(rig.cutOver().wrapped("UPDATE jobs SET tries = 1 WHERE id = 1"));
         try (Connection loader = rig.old.connectOwner()) {
             Database.execute(loader, "BEGIN;" + LOAD);
-            var write = CompletableFuture.supplyAsync(() -> rig.send(Kind.PATCH, "1", "{\"tries\": 2}"), Thread::startVirtualThread);
-            while (!write.isDone() && rig.old.texts("SELECT pid FROM pg_locks WHERE relation = 'jobs'::regclass AND NOT granted").isEmpty()) {
+            var write = CompletableFuture.supplyAsync(
+                    () -> rig.send(Kind.PATCH, "1", "{\"tries\": 2}"), Thread::startVirtualThread);
+            while (!write.isDone()
+                    && rig.old
+                            .texts("SELECT pid FROM pg_locks WHERE relation = 'jobs'::regclass AND NOT granted")
+                            .isEmpty()) {
                 Thread.onSpinWait();
             }
             Database.execute(loader, "COMMIT");
@@ -103,7 +108,10 @@ class UncarriedLoadsTest {
 
             Rig.served(group.wrapped("DELETE FROM jobs; DELETE FROM runs"));
 
-            assertThat(closed.texts("SELECT rows FROM switchback_things.repairs")).singleElement().asString().contains("public.jobs", "7");
+            assertThat(closed.texts("SELECT rows FROM switchback_things.repairs"))
+                    .singleElement()
+                    .asString()
+                    .contains("public.jobs", "7");
         }
     }
 
@@ -141,6 +149,7 @@ class UncarriedLoadsTest {
     }
 
     private static List<String> savedIn(Database store) throws SQLException {
-        return store.texts("SELECT concat(label, ' ', rows #>> '{public.jobs, 0, tries}') FROM switchback_things.repairs ORDER BY 1");
+        return store.texts(
+                "SELECT concat(label, ' ', rows #>> '{public.jobs, 0, tries}') FROM switchback_things.repairs ORDER BY 1");
     }
 }

@@ -60,13 +60,16 @@ public record PostgresLoads(DatasetShard datasetShard, int link) implements Load
 
     /** The same for an old store at contract. */
     static List<String> sinceTheVerdict(Session session, Names names) {
-        return areWatched(session, names) ? session.texts(names.template().render("move/move_loads#since_the_round")) : List.of();
+        return areWatched(session, names)
+                ? session.texts(names.template().render("move/move_loads#since_the_round"))
+                : List.of();
     }
 
     /** An old store is told no verdict, so its marks are renewed as each round begins. */
     static void renewMarksOfOldStore(Session session, Names names) {
         if (session.hasRelation(names.code() + ".loads_saved")) {
-            session.execute(MoveCode.withLoads(names.template()).render("move/move_loads#as_an_old_stores_round_begins"));
+            session.execute(
+                    MoveCode.withLoads(names.template()).render("move/move_loads#as_an_old_stores_round_begins"));
         }
     }
 

@@ -27,10 +27,17 @@ public record StaleReads(Session session, List<Lag> lags) {
 
     private record Finding(Attachment trigger, Blocker blocker) {}
 
-    private record Mark(String relation, String name, String mark) {}
+    /** @param marks by the trigger's name */
+    private record Survey(String relation, List<String> called, String keys, Map<String, String> marks) {}
 
     /** A row of the table of that name in lags.sql. */
-    private record Tied(String relation, Set<String> stale, Set<String> passed, Set<String> failed) {}
+    private record Tied(
+            String relation,
+            Set<String> stale,
+            List<String> called,
+            String keys,
+            Set<String> passed,
+            Set<String> failed) {}
 
     /**
      * Of the triggers as they are now, and the shard then refuses the writes that may run those. One on a table outside the dataset
@@ -55,28 +62,33 @@ public record StaleReads(Session session, List<Lag> lags) {
 
     /** The marks are read first, so that a trigger which comes meanwhile has none. */
     private List<Finding> noteUndeclared(Names names) {
-        Map<String, Tied> tied = new TreeMap<>();
+        Map<String, Survey> surveys = new TreeMap<>();
+        Map<String, Set<String>> stale = new TreeMap<>();
         for (Lag lag : lags) {
-            for (String table : session.texts(names.template().render(TEMPLATES + "with_partitions"), (Object)
+            for (Survey table : session.records(names.template().render(TEMPLATES + "survey"), Survey.class, (Object)
                     tiedTo(lag).toArray(String[]::new))) {
-                tied.computeIfAbsent(table, _ -> new Tied(table, new TreeSet<>(), new TreeSet<>(), new TreeSet<>()))
-                        .stale()
-                        .addAll(lag.stale());
+                surveys.putIfAbsent(table.relation(), table);
+                stale.computeIfAbsent(table.relation(), _ -> new TreeSet<>()).addAll(lag.stale());
             }
         }
-        List<Mark> marks = session.records(names.template().render(TEMPLATES + "marks"), Mark.class, (Object)
-                tied.keySet().toArray(String[]::new));
         List<Finding> found = undeclared();
-        for (Mark mark : marks) {
-            Tied table = Objects.requireNonNull(tied.get(mark.relation()));
+        List<Tied> tied = surveys.values().stream()
+                .map(table -> judged(table, Objects.requireNonNull(stale.get(table.relation())), found))
+                .toList();
+        session.texts(names.template().render(TEMPLATES + "note"), Json.text(tied));
+        return found;
+    }
+
+    private static Tied judged(Survey table, Set<String> stale, List<Finding> found) {
+        Tied tied = new Tied(table.relation(), stale, table.called(), table.keys(), new TreeSet<>(), new TreeSet<>());
+        table.marks().forEach((name, mark) -> {
             boolean fails = found.stream()
                     .map(Finding::trigger)
-                    .anyMatch(trigger -> trigger.name().equals(mark.name())
-                            && trigger.relation().equals(mark.relation()));
-            (fails ? table.failed() : table.passed()).add(mark.mark());
-        }
-        session.texts(names.template().render(TEMPLATES + "note"), Json.text(tied.values()));
-        return found;
+                    .anyMatch(trigger ->
+                            trigger.name().equals(name) && trigger.relation().equals(table.relation()));
+            (fails ? tied.failed() : tied.passed()).add(mark);
+        });
+        return tied;
     }
 
     private List<String> tiedTo(Lag lag) {
@@ -104,7 +116,7 @@ public record StaleReads(Session session, List<Lag> lags) {
                             || text.tablesAndViews()
                                     .anyMatch(each -> !each.type().equals("table") || each.partitionOf() != null))
                     .filter(text -> asked.add(text.trigger().label()))
-                    .forEach(text -> text.lacking(Lags.DECLARATION)
+                    .forEach(text -> text.lacking("needs no mirrored value")
                             .ifPresent(declaration ->
                                     found.add(new Finding(text.trigger(), blocker(text, lag, declaration)))));
         }

@@ -26,9 +26,6 @@ import java.util.stream.Stream;
  * @param real the old layout, where the blueprint may have its copies
  */
 public record Lags(Session session, Mapping real, Blueprint blueprint) {
-    /** What a trigger's owner may say of it. */
-    public static final String DECLARATION = "needs no mirrored value";
-
     private static final Pattern ACTION = Pattern.compile(" ON (DELETE|UPDATE) (CASCADE|SET NULL|SET DEFAULT)");
 
     /**
@@ -52,7 +49,6 @@ public record Lags(Session session, Mapping real, Blueprint blueprint) {
                 .template()
                 .with("lags", Sql.textArray(lags.stream().map(Json::text).toList()))
                 .with("runningText", Sql.textArray(TriggerText.RUNNING_TEXT))
-                .with("declared", Sql.literal(DECLARATION))
                 .render("codegen/mirror/lags#" + (lags.isEmpty() ? "without" : "functions"));
     }
 
