@@ -129,7 +129,8 @@ record NewShardRehearsal(
                 .flatMap(table -> definitions.attachments(table).stream())
                 .filter(each -> each.partOf() == null)
                 .toList();
-        TriggerGuard triggers = TriggerGuard.ofNewStore(definitions, tables, attachments, refusals);
+        TriggerGuard triggers =
+                TriggerGuard.ofNewStore(definitions, origin.remainder().withViews(tables), attachments, refusals);
         List<SequenceState.Draw> draws = SequenceState.Draw.all(session);
         NewRules rules = new NewRules(slicing, recordKeys, planned.keySet(), blocks, draws);
         if (!planned.isEmpty()) {

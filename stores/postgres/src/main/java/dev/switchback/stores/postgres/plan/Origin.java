@@ -169,7 +169,7 @@ record Origin(
                                 row -> Map.entry(row.getString(1), row.getString(2)))
                         .stream()
                         .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
-                TriggerGuard.of(definitions, moved, attachments),
+                TriggerGuard.of(definitions, remainder.withViews(moved), attachments),
                 sequences(session, real, cargo, old, remarks),
                 old.tables().stream()
                         .flatMap(table -> sortedKeys(session, table))

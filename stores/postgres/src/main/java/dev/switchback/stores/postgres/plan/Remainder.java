@@ -10,6 +10,7 @@ import dev.switchback.stores.postgres.model.SchemaExport;
 import dev.switchback.stores.postgres.sql.Refusals;
 import dev.switchback.stores.postgres.sql.Remarks;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** What moves although no table needs it. That is nothing, unless the dataset is a whole database. */
 record Remainder(List<Definition.Address> objects, List<View> views) {
@@ -49,5 +50,10 @@ record Remainder(List<Definition.Address> objects, List<View> views) {
                 .filter(name -> views.contains(new View(name, true)))
                 .map(name -> new MoveSchema.Index(name, "REFRESH MATERIALIZED VIEW " + name + ";"))
                 .toList();
+    }
+
+    /** These tables, and the views that move with them. */
+    List<String> withViews(List<String> tables) {
+        return Stream.concat(tables.stream(), viewNames().stream()).toList();
     }
 }
