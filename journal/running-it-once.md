@@ -52,7 +52,8 @@ The plan was to open the next store only once the holders had ended. That needs 
 | Mark each of the port's sessions with a lock of ours | `DISCARD ALL` drops it, and it still tells no router. |
 | **The agent takes the same locks in the next store, before it opens, and lets each go with its holder** | Taken. Nobody waits but those who want that lock. It also covers a paused router, a lock that a function took, and a direct session. |
 
-It costs a handoff one look at `pg_locks`. A session that is known to hold a lock now ends as soon as its router hears of the handoff. The locks go with the agent, so one that dies in that moment leaves the old gap.
+It costs a handoff one look at `pg_locks`. A session that is known to hold a lock now ends as soon as its router hears of the handoff. At first the locks went with the agent, and its death also delays the routers' news. So after each change its session sleeps in a statement for 15 s, which a server finishes before it notices a dead client.
+A table that a loop in the server obeys would need no such time, but would hold a snapshot for as long as any direct session keeps a lock.
 
 ## Lost notifications
 No SQL shows a transaction's notifications, nor who listens. So all direct sessions are ended, but only where a function or rule notifies, or a sealed transaction's session did. The routers say which sessions are theirs:
@@ -72,4 +73,7 @@ On the way we found that an alibi could pass such a read too, since it looked on
 | An old store's unsettled writes, and its disk from before `start` | Sessions there ask too. 0.6 had rejected that for its round trip. |
 | Two spellings of a host | Every session asks its store once at each step of any other dataset's move, and in each request while one is being installed. `SameDatabase` at `plan` would have needed every store to answer, and refused a pooler's second name. |
 
-A result of over 32 kB still streams before its error. Its session cannot be asked meanwhile, and to hold it back would refuse a dump of the session's own tables for as long as the neighbour is copied.
+A large result leaves before its session can be asked, and to hold it back would refuse a dump of the session's own tables for as long as the neighbour is copied. So past 256 kB a second connection asks about the first one's locks, for each such stretch.
+**The first try showed every row.** The server had written the result into the socket, failed the port's own check behind it, and given its locks up, all before the second connection had logged in. That now also asks whether the transaction still stands.
+
+An error's own text is still shown, since a failed block answers no question.

@@ -28,6 +28,7 @@ final class Conversation implements Transactions.Host {
     private final SqlMetrics metrics;
     private final Transactions transactions;
     private final StandIn standIn;
+    private final EarlyRows earlyRows;
     private final BooleanSupplier clientHasRoom;
     private final Consumer<@Nullable Diagnostic> close;
 
@@ -53,6 +54,7 @@ final class Conversation implements Transactions.Host {
         this.metrics = parts.metrics();
         this.transactions = new Transactions(loop, parts, this);
         this.standIn = new StandIn(transactions, prepared, replies);
+        this.earlyRows = new EarlyRows(seat, replies);
         this.clientHasRoom = clientHasRoom;
         this.close = close;
     }
@@ -95,6 +97,7 @@ final class Conversation implements Transactions.Host {
     void stop() {
         closed = true;
         transactions.close();
+        earlyRows.endRequest();
     }
 
     /** Goes on until it has to wait for one of its peers. */
@@ -114,6 +117,13 @@ final class Conversation implements Transactions.Host {
     /** Sends replies before their request has ended. */
     private void show() {
         Transaction transaction = transactions.current();
+        if (transaction != null && OtherCopies.hasUncheckedRows(transaction)) {
+            replies.holdForChecks();
+            if (!(eager || replies.isFull())
+                    || !earlyRows.mayLeave(transaction, refusal -> refuseToShow(transaction, refusal))) {
+                return;
+            }
+        }
         boolean isAwaited = eager || replies.isFull();
         if (transaction != null && isAwaited) {
             transaction.clearance.ask();
@@ -511,6 +521,7 @@ final class Conversation implements Transactions.Host {
         Upstream server = seat.server();
         replies.ready(transactions.status(), server == null ? replies.toldParameters() : server.parameters());
         transactions.noteRequestOver();
+        earlyRows.endRequest();
         midRequest = midResult = eager = hasNotice = false;
         if (!transactions.block().isOpen()) {
             prepared.noteNoTransaction();

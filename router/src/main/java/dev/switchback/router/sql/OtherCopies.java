@@ -38,8 +38,12 @@ final class OtherCopies {
             if (replies.hasFailed()) {
                 skipped.run();
             } else if (read.succeeded()) {
-                transaction.hasUncheckedReads = transaction.hasUncheckedRows = false;
-                vouch(transaction, read, false, then, refused);
+                transaction.hasUncheckedReads = false;
+                Runnable checked = () -> {
+                    transaction.hasUncheckedRows = false;
+                    then.run();
+                };
+                vouch(transaction, read, false, checked, refused);
             } else if (failure == null || failure.is(SqlState.IN_FAILED_SQL_TRANSACTION)) {
                 then.run();
             } else {
@@ -58,8 +62,13 @@ final class OtherCopies {
 
     /** A transaction that has failed can no longer be asked what it has read, so the rows before its error are not shown. */
     static void withholdAfterError(Transaction transaction, Replies replies) {
-        if (transaction.hasUncheckedRows && transaction.entry.neighbours().readSql() != null) {
+        if (hasUncheckedRows(transaction)) {
             replies.withdrawResults();
         }
+        transaction.hasUncheckedRows = false;
+    }
+
+    static boolean hasUncheckedRows(Transaction transaction) {
+        return transaction.hasUncheckedRows && transaction.entry.neighbours().readSql() != null;
     }
 }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class Replies {
     private static final int NONE = -1;
     private static final int MOST_HELD_BYTES = 8 << 20;
+    private static final int BYTES_FOR_A_CHECK = 256 << 10;
 
     private final Channel client;
     private final List<byte[]> notifications = new ArrayList<>(0);
@@ -31,7 +32,7 @@ final class Replies {
 
     private Map<String, String> toldParameters = Map.of();
     private boolean hasFailed;
-    private boolean holdsMore;
+    private int fullBytes = Buffers.FULL_BYTES;
     private boolean midMessage;
     private boolean sentPartOfMessage;
 
@@ -61,13 +62,22 @@ final class Replies {
     }
 
     boolean isFull() {
-        return held != null && held.readableBytes() > (holdsMore ? MOST_HELD_BYTES : Buffers.FULL_BYTES);
+        return held != null && held.readableBytes() > fullBytes;
     }
 
     /** Until the request ends, for results that can be cleared only once they are whole. Says whether that is new. */
     boolean holdMore() {
-        boolean isNew = !holdsMore;
-        holdsMore = true;
+        return holdUpTo(MOST_HELD_BYTES);
+    }
+
+    /** The same for {@link EarlyRows}, so that few results need its second connection, and those few questions. */
+    void holdForChecks() {
+        var _ = holdUpTo(BYTES_FOR_A_CHECK);
+    }
+
+    private boolean holdUpTo(int bytes) {
+        boolean isNew = fullBytes < bytes;
+        fullBytes = Math.max(fullBytes, bytes);
         return isNew;
     }
 
@@ -210,7 +220,8 @@ final class Replies {
         toldParameters = parameters;
         releaseNotifications();
         Backend.ready(held(), status);
-        hasFailed = holdsMore = false;
+        hasFailed = false;
+        fullBytes = Buffers.FULL_BYTES;
         send(true);
         sentResult = true;
         descriptions.added = descriptions.sent = notices.added = notices.sent = 0;

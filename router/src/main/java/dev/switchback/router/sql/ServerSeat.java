@@ -76,6 +76,20 @@ final class ServerSeat implements Upstream.Listener, StoreSearch.Host {
         return Optional.ofNullable(backend);
     }
 
+    /** Its number there. */
+    String process() {
+        return present == null ? "" : present.process();
+    }
+
+    /** Logs in to the same store once more. */
+    void connectAgain(Upstream.Listener listener, Consumer<Upstream> then, Consumer<Diagnostic> otherwise) {
+        if (present == null) {
+            otherwise.accept(PortErrors.STORE_LOST);
+        } else {
+            login.connect(present.store(), listener, then, otherwise);
+        }
+    }
+
     /** Null until the store has been entered. */
     @Nullable
     Entry entry() {

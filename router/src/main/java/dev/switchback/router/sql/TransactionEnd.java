@@ -303,6 +303,7 @@ final class TransactionEnd {
 
     private void withdraw(Diagnostic why) {
         replies.withdrawResults();
+        transaction.hasUncheckedRows = false;
         transaction.clearance.noteWithdrawn();
         report(why);
     }

@@ -485,6 +485,7 @@ final class Transactions {
 
     private void withdraw(Transaction transaction, Diagnostic refusal, Runnable then) {
         replies.withdrawResults();
+        transaction.hasUncheckedRows = false;
         host.forgetReplies();
         transaction.clearance.noteWithdrawn();
         host.report(refusal);

@@ -14,7 +14,8 @@ class OtherCopiesTest extends PortFixture {
         store.execute("""
                 CREATE TABLE copied AS SELECT 'stale' AS pay;
                 CREATE FUNCTION copies_read() RETURNS text LANGUAGE plpgsql AS $$ BEGIN
-                  PERFORM FROM pg_locks WHERE pid = pg_backend_pid() AND relation = 'copied'::regclass;
+                  PERFORM FROM pg_locks WHERE pid::text IN (pg_backend_pid()::text, current_setting('switchback.sender', true))
+                    AND relation = 'copied'::regclass;
                   IF FOUND THEN RAISE SQLSTATE 'SB421'; END IF;
                   RETURN '';
                 END $$""");
@@ -63,6 +64,27 @@ class OtherCopiesTest extends PortFixture {
             assertThat(client.send(RawClient.run("SELECT 'own'").andThen(RawClient.FLUSH))
                             .readUntil('C'))
                     .isEqualTo("1 2 D:own C:SELECT 1");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ALONE", "OLD", "NEW"})
+    void norAsTheBeginningOfALargeResult(String mode) {
+        store.turn(mode);
+        try (RawClient client = client()) {
+            for (String form : new String[] {"%s", "BEGIN; %s; COMMIT", "COPY (%s) TO STDOUT"}) {
+                assertThat(client.ask(form.formatted("SELECT repeat('x', 9000) FROM generate_series(1, 2000)")))
+                        .contains(" 2000 ")
+                        .endsWith("Z:I");
+            }
+        }
+        // The server is done with the first before the port asks, and the last is more than a socket holds.
+        for (int rows : new int[] {40, 300, 5000}) {
+            try (RawClient client = client()) {
+                assertThat(client.ask("SELECT pay, repeat('x', 9000) FROM copied, generate_series(1, " + rows + ")"))
+                        .contains("SB421")
+                        .doesNotContain("stale");
+            }
         }
     }
 

@@ -54,6 +54,11 @@ class NamedStoreTest {
             assertThat(guest.run("BEGIN; TABLE staying").call(COPIES_READ))
                     .contains("\"lags\": true", "\"unsettled\": false");
             assertThat(guest.run("TABLE jobs").call(COPIES_READ)).contains("\"unsettled\": true", "\"epochs\"");
+            try (PortSession second = new PortSession(rig.old, "main")) {
+                assertThat(second.call(COPIES_READ)).contains("\"unsettled\": false");
+                second.run("SET switchback.sender = " + guest.text("SELECT pg_backend_pid()"));
+                assertThat(second.call(COPIES_READ)).contains("\"unsettled\": true");
+            }
         }
     }
 

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -18,6 +19,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Holds, in a store that takes over, each advisory lock that a session still has in the store which served before. An idle session
  * meets no gate, and ends only once its router has heard of the handoff. Until then nobody else may be granted its lock.
+ *
+ * <p>After each change the session that has them stays in a statement, so that they outlast this agent while the routers hear.
  */
 final class KeptLocks {
     private static final Logger LOG = LoggerFactory.getLogger(KeptLocks.class);
@@ -27,19 +30,26 @@ final class KeptLocks {
     private static final Duration AT_FIRST = Duration.ofMillis(10);
     private static final Duration LATER = Duration.ofMillis(500);
     private static final int EARLY_LOOKS = 200;
+    private static final Duration LONGEST_STATEMENT = Duration.ofSeconds(20);
+    private static final Duration BETWEEN_GLANCES = Duration.ofMillis(1);
 
     /** As in a failover, a server that stays out of reach has lost its sessions. */
     private static final int MOST_FAILURES = 20;
 
     private final Supplier<Session> sessions;
+    private final Supplier<Session> briefSessions;
 
     /** Each handoff's holders, as kept_locks.sql names them. Several links may have seen the same. */
     private final Map<Object, Set<String>> holders = new HashMap<>();
 
     private final Set<String> taken = new HashSet<>();
+    private Set<String> lastWanted = Set.of();
     private @Nullable Session keeper;
+    private long keeperPid;
+    private CompletableFuture<?> lingering = CompletableFuture.completedFuture(null);
 
-    KeptLocks(Supplier<Session> sessions) {
+    KeptLocks(Supplier<Session> sessions, Supplier<Session> briefSessions) {
+        this.briefSessions = briefSessions;
         this.sessions = sessions;
     }
 
@@ -88,21 +98,51 @@ final class KeptLocks {
                 .flatMap(Set::stream)
                 .map(holder -> holder.substring(holder.indexOf(' ') + 1))
                 .collect(Collectors.toSet());
+        boolean hasChanged = !wanted.equals(lastWanted);
+        if (!hasChanged && !lingering.isDone()) {
+            return;
+        }
         try {
+            wake();
             if (keeper == null && !wanted.isEmpty()) {
                 keeper = sessions.get();
-                keeper.begin("").execute(SCOPE.render("jdbc/kept_locks#begin"));
+                keeper.awaitRepliesFor(LONGEST_STATEMENT);
+                keeperPid = keeper.begin("").number(SCOPE.render("jdbc/kept_locks#begin"));
             }
             if (keeper != null) {
                 each(keeper, "pg_advisory_unlock", taken, wanted).forEach(taken::remove);
                 taken.addAll(each(keeper, "pg_try_advisory_lock", wanted, taken));
+                if (hasChanged && !wanted.isEmpty()) {
+                    linger(keeper);
+                }
             }
+            lastWanted = wanted;
         } catch (StoreException e) {
             letGo();
             throw e;
         }
         if (wanted.isEmpty()) {
             letGo();
+        }
+    }
+
+    private void linger(Session session) {
+        lingering = CompletableFuture.runAsync(
+                () -> session.execute(SCOPE.render("jdbc/kept_locks#linger")), Thread::startVirtualThread);
+        try (Session asking = briefSessions.get()) {
+            while (!lingering.isDone() && !asking.isTrue(SCOPE.render("jdbc/kept_locks#is_lingering"), keeperPid)) {
+                LockSupport.parkNanos(BETWEEN_GLANCES.toNanos());
+            }
+        }
+    }
+
+    /** If the statement has failed, the session's next one says so. */
+    private void wake() {
+        if (!lingering.isDone()) {
+            try (Session asking = briefSessions.get()) {
+                asking.texts(SCOPE.render("jdbc/kept_locks#wake"), keeperPid);
+            }
+            lingering.exceptionally(_ -> null).join();
         }
     }
 
@@ -113,6 +153,8 @@ final class KeptLocks {
 
     private void letGo() {
         taken.clear();
+        lastWanted = Set.of();
+        lingering = CompletableFuture.completedFuture(null);
         try (Session _ = keeper) {
             keeper = null;
         }

@@ -114,7 +114,7 @@ public final class Server implements AutoCloseable {
         pings = new Pings(pool(url, PING_CONNECTIONS, Duration.ofSeconds(10), Duration.ofMinutes(10)));
         unclaimedSessions = new UnclaimedSessions(this::briefUnconfirmed, routers);
         this.routers = routers;
-        keptLocks = new KeptLocks(this::apart);
+        keptLocks = new KeptLocks(this::apart, this::briefUnconfirmed);
         silentSessions = new SilentSessions(this::briefUnconfirmed, unclaimedSessions);
         reservedConnection = new ReservedConnection(courier);
         lostCalls = new LostCalls(pings::session, Duration.ofSeconds(1));

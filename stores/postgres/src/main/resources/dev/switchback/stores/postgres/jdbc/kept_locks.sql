@@ -10,8 +10,23 @@ WHERE locktype = 'advisory' AND granted AND a.datname = current_database() AND l
        OR CASE objsubid WHEN 2 THEN classid::bigint >> 8 <> x'535742'::integer ELSE objid::bigint >> 24 <> x'53'::integer END)
 
 -- name: begin
--- The transaction keeps a pooler from handing the connection on. An agent that falls silent must not keep the locks.
-SET LOCAL idle_in_transaction_session_timeout = '30s'
+-- The transaction keeps a pooler from handing the connection on. An agent that falls silent must not keep the locks for ever.
+SELECT pg_backend_pid() FROM set_config('idle_in_transaction_session_timeout', '30s', true) idle,
+                             set_config('client_connection_check_interval', '0', true) unchecked
+
+-- name: linger
+-- A server notices that its client has died only once the statement is over.
+DO $switchback$ BEGIN
+  PERFORM pg_sleep(15);
+EXCEPTION WHEN query_canceled THEN
+  NULL;
+END $switchback$
+
+-- name: is_lingering
+SELECT EXISTS (SELECT FROM pg_stat_activity WHERE pid = ? AND wait_event = 'PgSleep')
+
+-- name: wake
+SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE pid = ? AND wait_event = 'PgSleep'
 
 -- name: each
 -- Gives those for which the call succeeds.

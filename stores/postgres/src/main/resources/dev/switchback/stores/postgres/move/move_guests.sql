@@ -1,6 +1,15 @@
 -- A session of the SQL port sees its whole database, and so this move's tables, though it has passed another dataset's gate.
 
 -- name: functions
+-- A session that is sending rows cannot be asked, so the port names it in another. The setting can only add to what counts as read.
+CREATE FUNCTION ${code}.is_used_by_sender() RETURNS boolean LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _sender integer := nullif(current_setting('switchback.sender', true), '');
+BEGIN
+  RETURN CASE WHEN _sender IS NULL THEN false ELSE EXISTS (
+    SELECT FROM pg_lock_status() WHERE pid = _sender AND mode <> 'SIReadLock' AND relation = ANY (${code}.relations_of(${tables}))) END;
+END $switchback$;
+
 -- The counts outlast a savepoint, as its locks do not. A read by ctid counts only blocks, as ANALYZE does under its own lock.
 -- A held cursor's query runs only in the commit, and a parallel worker counts by itself.
 CREATE FUNCTION ${code}.has_read_tables() RETURNS boolean LANGUAGE plpgsql AS $switchback$
@@ -8,6 +17,7 @@ DECLARE
   _relations oid[] := ${code}.relations_of(${tables});
 BEGIN
   RETURN EXISTS (SELECT FROM unnest(_relations) id WHERE pg_stat_get_xact_numscans(id) + pg_stat_get_xact_tuples_fetched(id) > 0)
+      OR ${code}.is_used_by_sender()
       OR EXISTS (
         SELECT FROM pg_lock_status()
         WHERE pid = pg_backend_pid() AND locktype = 'relation' AND mode <> 'SIReadLock' AND relation = ANY (_relations)
@@ -84,6 +94,9 @@ BEGIN
   INTO _mirror
   FROM (SELECT link, array_agg(epoch ORDER BY bucket) AS epochs FROM ${move}.fences WHERE NOT alone GROUP BY link) l
   HAVING count(*) > 0;
+  IF (_mirror -> 'lags')::boolean AND ${code}.is_used_by_sender() THEN
+    _mirror := _mirror || '{"unsettled": true}';
+  END IF;
   RAISE no_data_found;
 EXCEPTION WHEN no_data_found THEN
   RETURN _mirror;

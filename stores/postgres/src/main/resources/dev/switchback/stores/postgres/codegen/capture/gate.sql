@@ -152,7 +152,7 @@ BEGIN
   IF (CASE WHEN to_regnamespace(${moveName}) IS NULL THEN ${unadmitted} END) THEN
     PERFORM pg_stat_force_next_flush()
     FROM ${state}.state, unnest(tables) name, LATERAL (SELECT to_regclass(name) UNION SELECT relid FROM pg_partition_tree(to_regclass(name))) t(id)
-    WHERE pg_stat_get_xact_numscans(id) > 0 OR id IN (SELECT relation FROM pg_lock_status() WHERE pid = pg_backend_pid());
+    WHERE pg_stat_get_xact_numscans(id) > 0 OR id IN (SELECT relation FROM pg_lock_status() WHERE pid::text IN (pg_backend_pid()::text, current_setting('switchback.sender', true)));
     IF FOUND THEN
       RAISE SQLSTATE 'SB421' USING
         MESSAGE = format('switchback: the server has restarted, and %s, whose tables the transaction has used, waits for its readmit', ${dataset});
