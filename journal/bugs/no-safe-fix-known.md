@@ -1,6 +1,8 @@
 # Bugs for which no fix is known that keeps the other promises
 Status: open. Row: N1 to N6. Checks: `admitted-plain-sql-lost` `admitted-unfenced-write-gives-way` `control-restart-with-one-dead` `user-adopted-drop-type`
 
+Restored disks, rivals and settings have since been [closed by a halt or a refusal](../doubtful-disks.md). What follows is the reasoning of 0.6.
+
 ## Who found them
 The project's own manual listed the first two. Independent testers (models), and real work with the product, showed the others.
 

@@ -80,7 +80,6 @@ final class Disk {
         long places;
         Map<Integer, Link> links = new TreeMap<>();
         long rolledForward;
-        Epoch writtenAlone = Epoch.NONE;
 
         /** As from a sequence, so a transaction that fails has still used them up. */
         long drawPlace(List<Integer> keys) {

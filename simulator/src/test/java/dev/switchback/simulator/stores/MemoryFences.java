@@ -29,11 +29,6 @@ record MemoryFences(MemorySide side) implements Fences {
     }
 
     @Override
-    public Optional<Epoch> lastWrittenAlone() {
-        return read().filter(now -> now.valid() && now.alone()).map(_ -> side.disk().move.writtenAlone);
-    }
-
-    @Override
     public List<Epoch> mirrorEpochs() {
         return validFences().stream()
                 .map(fence -> fence.authority ? Epoch.NONE : fence.epoch)

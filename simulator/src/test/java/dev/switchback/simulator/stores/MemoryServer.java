@@ -173,11 +173,6 @@ final class MemoryServer implements Server {
             disk.move.link(key).outbox.add(new Disk.Entry(key, version, transaction));
         } else if (isMirrored(key)) {
             transactions.noteWritten(new MemoryExport.Item(key, version, value));
-        } else if (disk.move != null) {
-            disk.move.writtenAlone = disk.move.links.values().stream()
-                    .flatMap(link -> link.fences.stream())
-                    .map(fence -> fence.epoch)
-                    .reduce(disk.move.writtenAlone, Epoch::max);
         }
         if (disk.split != null) {
             storeOrKeepAsMisfit(disk.split.rows, key, value);

@@ -44,9 +44,6 @@ public interface Fences {
     /** For each slice, the epoch at which this store is its mirror, or 0. Empty if the fences are not valid. */
     List<Epoch> mirrorEpochs();
 
-    /** An epoch after which it has taken no write while it served alone. Empty unless it serves alone now, and can tell. */
-    Optional<Epoch> lastWrittenAlone();
-
     /** Makes it the mirror of every slice, if {@code boot} is the running one. */
     Standing beginReadmit(Epoch epoch, String boot, LockAttempt attempt);
 

@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.switchback.agent.LoneAgent;
 import dev.switchback.protocol.Blocker;
@@ -89,6 +90,19 @@ class DoubtfulDisksTest {
                 .containsExactly("1", "7");
         rig.forgetTheOldRun();
         rig.readmit().awaitRoutes();
+    }
+
+    /** PostgreSQL replies as it commits, so no code of ours can come between. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyAPlanThatAllowsDirectSqlLetsAWriteBeAcknowledgedWithOneCopy(boolean allowed) throws SQLException {
+        (allowed ? rig : rig.refusingDirectSql()).start().fill().stopAgent();
+
+        Throwable refusal = catchThrowable(() -> rig.old.write("UPDATE jobs SET tries = 7"));
+
+        assertThat(refusal == null).isEqualTo(allowed);
+        assertThat(rig.old.texts(FIRST)).containsExactly(allowed ? "7" : "0");
+        assertThat(rig.next.getFirst().texts(FIRST)).containsExactly("0");
     }
 
     /** An agent that is cut off from the controllers still has the former primary's address, and the orders that admitted it. */

@@ -170,16 +170,6 @@ public final class PostgresFences implements Fences {
     }
 
     @Override
-    public Optional<Epoch> lastWrittenAlone() {
-        try (Session session = datasetShard.server().foreground()) {
-            return session
-                    .query(template.render("move/move_alone#last_written"), row -> new Epoch(row.getLong(1)))
-                    .stream()
-                    .findFirst();
-        }
-    }
-
-    @Override
     public void learnSequences(Standing otherLink) {
         step("note_sequences(?, ?::bigint[])", link, otherLink.peerSequences());
     }

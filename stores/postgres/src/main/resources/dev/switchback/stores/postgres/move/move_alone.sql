@@ -6,8 +6,3 @@ BEGIN
   PERFORM setval(${moveName} || '.written_alone', max(epoch)) FROM ${move}.fences
   HAVING max(epoch) > pg_sequence_last_value((${moveName} || '.written_alone')::regclass);
 END $switchback$;
-
--- name: last_written
--- No row unless the link serves alone, and has been upgraded to keep the mark.
-SELECT epoch FROM pg_sequence_last_value(to_regclass(${moveName} || '.written_alone')) epoch
-WHERE epoch IS NOT NULL AND EXISTS (SELECT FROM ${code}.valid_fences WHERE link = ${link} AND alone)

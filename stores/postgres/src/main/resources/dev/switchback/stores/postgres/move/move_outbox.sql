@@ -101,7 +101,7 @@ BEGIN
   IF getdatabaseencoding() <> 'UTF8' AND NOT (_open[1]).alone THEN
     _ignored := ${code}.require_unicode(_keys);
   END IF;
-  _ignored := concat(${code}.admit_writer(_open), CASE WHEN (_open[1]).alone THEN ${code}.note_written_alone() END);
+  _ignored := concat(${code}.admit_writer(_open));
   IF _wrapped NOT IN ('', 'all') THEN
     IF EXISTS (SELECT FROM unnest(_open) WHERE link::text <> _wrapped AND NOT alone) THEN
       RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: the transaction began for a placement value of another shard';
@@ -419,8 +419,7 @@ END $switchback$;
   END IF;
 
 -- name: after_round
-    _ignored := concat(${code}.post(_keys, _atomic OR current_setting('switchback.captured', true) IS NOT DISTINCT FROM 'on'),
-                       CASE WHEN _mark IS NULL THEN ${code}.note_written_alone() END);
+    _ignored := concat(${code}.post(_keys, _atomic OR current_setting('switchback.captured', true) IS NOT DISTINCT FROM 'on'));
 
 -- name: after_read
   RETURN QUERY
