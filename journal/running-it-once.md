@@ -50,7 +50,7 @@ The plan was to open the next store only once the holders had ended. That needs 
 | End the holders from the store | It needs `pg_signal_backend`, and would end the monolith's sessions too. |
 | Ask the routers through the controllers, with both stores closed | One silent router stalls every writer, or is guessed away. |
 | Mark each of the port's sessions with a lock of ours | `DISCARD ALL` drops it, and it still tells no router. |
-| **The agent takes the same locks in the next store, before it opens, and lets each go with its holder** | Taken. Nobody waits but those who want that lock. It also covers a paused router, a lock that a function took, and a direct session. |
+| **The agent takes the same locks in the next store, before it opens, and lets each go with its holder** | Taken. Nobody waits but those who want that lock. It also covers a paused router, and a lock that a function took. A direct session's is kept too, but only while that agent runs, and not if it is taken later, so nothing is promised for those. |
 
 It costs a handoff one look at `pg_locks`. A session that is known to hold a lock now ends as soon as its router hears of the handoff. At first the locks went with the agent, and its death also delays the routers' news. So after each change its session sleeps in a statement for 15 s, which a server finishes before it notices a dead client.
 A table that a loop in the server obeys would need no such time, but would hold a snapshot for as long as any direct session keeps a lock.
@@ -68,7 +68,7 @@ On the way we found that an alibi could pass such a read too, since it looked on
 | Hole | Now |
 |---|---|
 | Parallel workers | Beside a copy the port turns them off. Where they are on, a reader's lock counts as a read. |
-| A procedure that commits | Refused at its commit beside a copy. In an old store it runs, and then all of the neighbour's links are settled. |
+| A procedure that commits | Refused at its commit beside a copy. In an old store the neighbour's links are settled before and after it. At first that was only after, and a tester (a model) had every such procedure applied and told `08007` while the neighbour's new store was down. |
 | A request that fails later, or asks for its rows by `Flush` | The rows are withheld, or checked first. |
 | An old store's unsettled writes, and its disk from before `start` | Sessions there ask too. 0.6 had rejected that for its round trip. |
 | Two spellings of a host | Every session asks its store once at each step of any other dataset's move, and in each request while one is being installed. `SameDatabase` at `plan` would have needed every store to answer, and refused a pooler's second name. |

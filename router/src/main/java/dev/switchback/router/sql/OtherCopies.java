@@ -16,6 +16,9 @@ final class OtherCopies {
             "another dataset is moving to this database, or has left a copy here, and a procedure that commits could store what it"
                     + " reads there unchecked; commit between its steps yourself, or run it after that move's contract or rollback --all");
 
+    static final Diagnostic COMMITTED_UNCHECKED = PortErrors.unknownOutcome(
+            "the procedure has run, and may have read another dataset's tables as a store that is now away does not have them");
+
     private OtherCopies() {}
 
     /**

@@ -356,8 +356,8 @@ final class TransactionEnd {
                     ended(COMMIT);
                     return;
                 }
-                OtherCopies.vouch(transaction, neighbours, true, () -> ended(COMMIT), refusal -> {
-                    withdraw(PortErrors.unknownOutcome(refusal.message()));
+                OtherCopies.vouch(transaction, neighbours, true, () -> ended(COMMIT), _ -> {
+                    withdraw(OtherCopies.COMMITTED_UNCHECKED);
                     ended(COMMIT);
                 });
             });

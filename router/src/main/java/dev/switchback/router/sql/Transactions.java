@@ -209,21 +209,34 @@ final class Transactions {
         String askNeighbours = neighbours.readSql();
         Answer read = askNeighbours == null ? null : server.run(askNeighbours).onFailure(host::report);
         search.ask(server, mayCommit -> {
-            if (read != null && read.succeeded() && neighbours.hasCopy(read.text())) {
-                transaction.refusalToCommit = OtherCopies.NO_COMMITS;
+            if (!mayCommit || replies.hasFailed()) {
+                keepInBlock(transaction, null);
+            } else if (read == null) {
+                leaveBlock(transaction);
+            } else if (neighbours.hasCopy(read.text())) {
+                keepInBlock(transaction, OtherCopies.NO_COMMITS);
+            } else {
+                // What it commits could not be acknowledged while a neighbour's writes do not settle.
+                OtherCopies.vouch(
+                        transaction, read, true, () -> leaveBlock(transaction), why -> keepInBlock(transaction, why));
             }
-            if (!mayCommit || replies.hasFailed() || transaction.refusalToCommit != null) {
-                transaction.hasBound = true;
-                host.resume();
-                return;
-            }
-            rollBack(transaction, () -> {
-                Entry.AroundProcedure around = transaction.entry.aroundProcedure();
-                blockless = new Blockless(transaction.entry, true, around == null ? null : server.run(around.before()));
-                server.whenQuiet(host::resume);
-            });
         });
         return true;
+    }
+
+    private void keepInBlock(Transaction transaction, @Nullable Diagnostic refusalToCommit) {
+        transaction.refusalToCommit = refusalToCommit;
+        transaction.hasBound = true;
+        host.resume();
+    }
+
+    private void leaveBlock(Transaction transaction) {
+        Upstream server = transaction.server;
+        rollBack(transaction, () -> {
+            Entry.AroundProcedure around = transaction.entry.aroundProcedure();
+            blockless = new Blockless(transaction.entry, true, around == null ? null : server.run(around.before()));
+            server.whenQuiet(host::resume);
+        });
     }
 
     /** Says whether the error has been dealt with, since it only means that the statement cannot run in a block. */

@@ -2,9 +2,11 @@ package dev.switchback.router.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Another dataset is moving to the session's database. */
@@ -118,9 +120,27 @@ class OtherCopiesTest extends PortFixture {
 
             router.hold("vouchForAllCopies");
             client.send(RawClient.query("CALL in_steps(2)"));
+            CompletableFuture<Object> beforehand = router.awaitHeld("vouchForAllCopies");
+            router.hold("vouchForAllCopies");
+            beforehand.complete(true);
             router.awaitHeld("vouchForAllCopies").complete(false);
             assertThat(client.read()).endsWith("E:08007 Z:I");
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, E:40001 Z:I, 0", "false, C:DO Z:I, 1"})
+    void whileThatCannotSettleItStaysInABlock(boolean commits, String reply, int rows) throws InterruptedException {
+        router.hasCopy = false;
+        try (RawClient client = client()) {
+            router.hold("vouchForAllCopies");
+            client.send(RawClient.query(
+                    "DO $$ BEGIN INSERT INTO notes VALUES (1); IF " + commits + " THEN COMMIT; END IF; END $$"));
+            router.awaitHeld("vouchForAllCopies").completeExceptionally(new SqlRefusal("40001", "it is down"));
+
+            assertThat(client.read()).isEqualTo(reply);
+        }
+        assertThat(store.ids()).hasSize(rows);
     }
 
     @Test
