@@ -57,6 +57,8 @@ The three regressions above stay away. A table that came with over 1 MB, TOAST i
 Giving a large table the row trigger without reading it was rejected: the text would hold some of its rows, and a readmit would take the others for deleted.
 The counts of writes could not stand in for `newcomers_written`, since they arrive late and include refused inserts.
 
+A table that is made directly in the new store after cutover gets the guard alone, since the port already refuses to write it.
+
 It costs one more round trip in each look at a group's old store, and a transaction for each table that is tended. Five cases of `NewcomerTablesTest` cover it, from `whatIsWrittenOnlyPastThePortGetsItsSecondCopyToo` on.
 
 ## What is left

@@ -298,6 +298,17 @@ class NewcomerTablesTest {
     }
 
     @Test
+    void oneThatIsMadeInTheNewStoreAfterCutoverTakesNoWrite() throws SQLException {
+        Database next = rig.cutOver().next.getFirst();
+        next.alter("CREATE TABLE seed (n int); GRANT ALL ON seed TO PUBLIC");
+
+        assertThatThrownBy(() -> Rig.served(rig.wrapped("INSERT INTO seed VALUES (1)")))
+                .hasMessageContaining("switchback");
+        await(rig, next, "SELECT count(*) FROM pg_trigger WHERE tgrelid = 'seed'::regclass", "1");
+        assertThatThrownBy(() -> next.write("INSERT INTO seed VALUES (1)")).hasMessageContaining("through the port");
+    }
+
+    @Test
     void forcedRowSecurityHidesNoRowFromTheCopy() throws SQLException {
         String hiding = "; ALTER TABLE %s ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY";
         commit("CREATE TABLE secret AS SELECT 1 AS n" + hiding.formatted("secret"));

@@ -121,7 +121,7 @@ record MoveLooker(DatasetShard datasetShard, Move move, int link) {
             // The change has one copy, and no trigger tells of a new table's rows.
             session.execute(template.fill("SELECT ${code}.note_written_alone()"));
         }
-        if (move.isOld() && orders.layout().holdsAGroup() && !stamp.isOfEarlierRelease()) {
+        if ((move.isOld() || seen.shapeChanged()) && orders.layout().holdsAGroup() && !stamp.isOfEarlierRelease()) {
             new NewTables(session, datasetShard.names()).tend(seen.shapeChanged());
         }
         if (contracted) {

@@ -3,7 +3,7 @@ package dev.switchback.stores.postgres.move;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Names;
 
-/** The tables that a moving group's old store has gained since the last amendment. move_outsiders.sql has the functions. */
+/** The tables that a moving group's authority has gained since the last amendment. move_outsiders.sql has the functions. */
 record NewTables(Session session, Names names) {
 
     /** Guards and copies what has been made or changed past the port. */

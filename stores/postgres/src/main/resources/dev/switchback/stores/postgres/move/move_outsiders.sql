@@ -104,7 +104,7 @@ BEGIN
     PERFORM pg_advisory_xact_lock_shared(${structureLock});
     DELETE FROM ${code}.newcomers_read
     WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = id AND NOT relispartition) AND EXISTS (SELECT FROM ${code}.valid_fences WHERE authority);
-    IF FOUND THEN
+    IF FOUND AND ${isOld} THEN
       PERFORM ${code}.forget_gone_newcomers();
     END IF;
   EXCEPTION WHEN lock_not_available OR SQLSTATE 'SB421' THEN
@@ -152,7 +152,8 @@ BEGIN
   BEGIN
     IF _is_as_read THEN
       NULL;
-    ELSIF ${code}.is_worth_reading(_table) THEN
+    -- In the new store the guard refuses direct SQL, and the port's commit refuses the rest.
+    ELSIF (CASE WHEN ${isOld} THEN ${code}.is_worth_reading(_table) END) THEN
       PERFORM ${code}.keep_newcomer(_table, true), ${code}.forget_gone_newcomers();
     ELSE
       PERFORM ${code}.note_newcomer(_table, false);
