@@ -19,7 +19,7 @@ These were weighed on paper only:
 | Bug | Why it stays |
 |---|---|
 | Both stores are restored at once. | No copy of the writes is left. Only the agents' memory could tell of the loss, and that need not outlast the restore. |
-| Data alone is restored with our triggers off. | To the server that is any load with the triggers off, which may be wanted. `verify` finds the difference, and only an operator knows which side is right. |
+| Data alone is restored with our triggers off. | To the server that is any load with the triggers off, which may be wanted. `verify` finds the difference, and only an operator knows which side is right. A restore that reaches our own tables is [now noticed](data-restored-with-triggers-off.md). |
 | A former primary goes on, or a database is put back. | Direct SQL asks nobody else, so such a server cannot learn that it has a successor. A lease would stop every write when the controllers are down. |
 | An earlier disk lacks a `TRUNCATE` or a load, where the copy has yet to pass. | The change was made before `start`, or past our triggers, so the new store has no copy of it. |
 
@@ -51,9 +51,9 @@ Each is expected to fail, in `LastCopyLostTest` unless another class is named.
 | `aDirectWriteOutlastsTheOldDisk` | PostgreSQL replies as it commits, and runs no code of ours between. A trigger that sent the row first would show a write that may still roll back. So such writes are refused by default, and `allow` is the choice of one copy. |
 | `aDirectWriteOnADiskFromBeforeTheMoveStands`, `soDoesOneInADatabaseThatIsPutBack` | The disk is byte for byte one that rightly took that write, and direct SQL asks no other machine. Two acknowledged writes then claim one record, so one must give way. It is saved and named. |
 | `aRestoreOfBothStoresIsNoticed` | Both disks and the log are those of a history with two plain restarts and no write. Only a third record of each write could tell, and the controllers are not on the data path. |
-| `soDoesOneBeforeADetach` | A detach never waits, and must work with the new store dead. |
-| `aLoadIntoAClosedNewStoreReachesTheOldOne` | After the close the old store serves and may have written the same record, so only an operator can choose. `verify` lists it. A check constraint could refuse such a load where a trigger cannot, but misses a `DELETE`, and adding it would lock out readers at the close. That was not built. |
-| `WayBackTest.whereBothLayoutsWereLoadedARollbackShowsBothLoads` | With the triggers off, no row's earlier value is kept. Layouts that hold 1 and 5 may have had either. A row's `xmin` does not tell which was loaded, since a dump or a mirrored write of another column changes it too. |
+| `soDoesOneBeforeADetach` | A detach never waits, and must work with the new store dead. The load is [now kept](load-into-a-closed-store.md), and that has other tests. |
+| `aLoadIntoAClosedNewStoreReachesTheOldOne` | After the close the old store serves and may have written the same record, so only an operator can choose. `verify` lists it. A check constraint could refuse such a load where a trigger cannot, but misses a `DELETE`, and adding it would lock out readers at the close. That was not built. It is [now kept](load-into-a-closed-store.md) too. |
+| `WayBackTest.whereBothLayoutsWereLoadedARollbackShowsBothLoads` | With the triggers off, no row's earlier value is kept. Layouts that hold 1 and 5 may have had either. A row's `xmin` does not tell which was loaded, since a dump or a mirrored write of another column changes it too. The rollback [now halts](both-layouts-loaded.md), and has another test. |
 | `DetachWitnessTest.itDoesNotVouchPastAWriteBetweenTwoGlances` | An agent cannot tell a dead server from one that refuses it and goes on. Only a write that waited for the agent without limit would be exact, and a detach may not wait. With no witness every such disk stays closed, also when it lacks nothing. |
 | `aRollbackTakesTheNewStoresSettingsAlong` | No trigger fires for a role or a database, so the change cannot be refused. Carrying it would alter the old server for its other databases, needs rights that our role lacks, and would bring along the very setting that a rollback may be meant to escape. Waiting for it would bar the way back. The next `cutover` names it. |
 | `anEarlierDiskUndoesNoLoadThatTheCopyHasYetToReach` | The change had no second copy, so the most that can be done is to keep the disk closed. See below. |
