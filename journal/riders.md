@@ -37,10 +37,10 @@ Each readmit also looks through the other moves' rows before it opens, while its
 
 The first version saved only riders of another amendment. But a link can hand its riders back before the old store has taken the amendment, and land them after. The test showed that, and now all are saved.
 
-A readmit also gives the new shard, as riders, all that the other links have yet to settle, since a restored shard gets its own part back with none. An amendment that lands a deposit now keeps its riders, and thinning keeps ties between datasets.
+A readmit also gives the new shard, as riders, all that the other links have yet to settle, since a restored shard gets its own part back with none.
+It adds the versions that another move has left unsettled all through the readmit. Their ties are forgotten by then, so a disk from before that readmit that lacks them is held, though the datasets may be unrelated. An amendment that lands a deposit now keeps its riders, and thinning keeps ties between datasets.
 
 It costs a courier one look into `pg_proc` for each parcel that it takes, and one query of each other move's outbox where there is one. Not timed.
 
 ## What is left
 - Two datasets whose functions belong to different roles do not see each other.
-- A new shard that is restored gets no versions of another dataset again. That matters only if the old store is restored too, before that dataset's new store has come back.

@@ -19,6 +19,7 @@ class TwoMovesRestoreTest {
     private MoveRig wallets;
     private MoveRig savings;
     private Database.Backup backup;
+    private Database.Backup ofNewStore;
 
     @BeforeEach
     void startBoth() throws SQLException {
@@ -29,6 +30,7 @@ class TwoMovesRestoreTest {
         wallets.start().fill();
         savings.start().fill().stopAgent();
         backup = wallets.backUp(wallets.old);
+        ofNewStore = wallets.backUp(wallets.next.getFirst());
         wallets.old.write(TRANSFER);
         wallets.awaitEntries(0);
     }
@@ -51,6 +53,17 @@ class TwoMovesRestoreTest {
                         + " RETURNING concat(rows #>> '{taken_back, keys}', rows #>> '{missing_part, keys}')"))
                 .containsExactly("{(1)}{(2)}");
         assertThat(wallets.awaitRoutes().old.texts(BOTH)).containsExactly("0 0");
+    }
+
+    @Test
+    void soIsOneWhoseNewStoreWasRestoredInBetween() throws SQLException {
+        wallets.restore(ofNewStore);
+        backup.restore();
+
+        wallets.readmit().awaitWaitingOf(0, "lacks records of savings");
+
+        assertThat(wallets.old.texts("SELECT rows #>> '{missing_part, keys}' FROM " + REPAIRS))
+                .containsExactly("{(2)}");
     }
 
     @Test

@@ -18,12 +18,21 @@ BEGIN
       AND own.oid = ${codeName}::regnamespace AND n.oid <> own.oid AND n.nspowner = own.nspowner;
 END $switchback$;
 
--- A part is some of the versions that a transaction wrote in one dataset. This gives one for each of these that is unsettled here.
+-- A part is some of the versions that a transaction wrote in one dataset.
+CREATE FUNCTION ${code}.part_of(_keys ${code}.key[], _epochs bigint[], _counters bigint[]) RETURNS jsonb LANGUAGE sql STABLE AS $switchback$
+  SELECT jsonb_build_object('dataset', ${dataset}, 'keys', _keys::text, 'epochs', _epochs::text, 'counters', _counters::text)
+$switchback$;
+
+-- It has no stamps, so no link lands it.
+CREATE FUNCTION ${code}.rider_of(_parts jsonb) RETURNS ${code}.parcel LANGUAGE sql STABLE AS $switchback$
+  SELECT ROW(0, NULL, NULL, NULL, NULL, _parts, NULL, NULL, NULL, NULL)::${code}.parcel
+$switchback$;
+
+-- One for each of these transactions that is unsettled here.
 CREATE FUNCTION ${code}.unsettled_parts(_xids bigint[]) RETURNS TABLE (writer bigint, part jsonb) LANGUAGE plpgsql STABLE ${pinned} AS $switchback$
 BEGIN
   RETURN QUERY
-    SELECT x.id, jsonb_build_object('dataset', ${dataset}, 'keys', array_agg(ROW(${keyOfK})::${code}.key)::text,
-                                    'epochs', array_agg(k.epoch)::text, 'counters', array_agg(k.counter)::text)
+    SELECT x.id, ${code}.part_of(array_agg(ROW(${keyOfK})::${code}.key), array_agg(k.epoch), array_agg(k.counter))
     FROM unnest(_xids) x(id), LATERAL (SELECT * FROM ${move}.outbox WHERE xid = x.id AND xid <> 0 LIMIT 100) k GROUP BY x.id;
 END $switchback$;
 
@@ -61,7 +70,7 @@ CREATE FUNCTION ${code}.parcels_of(_riders text) RETURNS ${code}.parcel[] LANGUA
   SELECT convert_from(decode(_riders, 'base64'), getdatabaseencoding())::${code}.parcel[]
 $switchback$;
 
--- Adds a rider for each of the parcel's transactions that is unsettled in another move. It has no stamps, so no link lands it.
+-- Adds a rider for each of the parcel's transactions that is unsettled in another move.
 CREATE FUNCTION ${code}.with_other_moves(_link integer, _parcel ${code}.parcel) RETURNS ${code}.parcel LANGUAGE plpgsql STABLE AS $switchback$
 #variable_conflict use_column
 DECLARE
@@ -71,7 +80,7 @@ BEGIN
     RETURN _parcel;
   END IF;
   _halves := ARRAY(
-    SELECT ROW(0, NULL, NULL, NULL, NULL, jsonb_build_object('taken_back', own.part, 'missing_part', other.part), NULL, NULL, NULL, NULL)::${code}.parcel
+    SELECT ${code}.rider_of(jsonb_build_object('taken_back', own.part, 'missing_part', other.part))
     FROM ${code}.parts_in_other_moves(ARRAY(
       SELECT DISTINCT e.xid FROM unnest(_parcel.keys::${code}.key[]) k,
         LATERAL (SELECT xid FROM ${move}.outbox t WHERE link = _link AND ${versionMatches} AND xid + 0 <> 0 OFFSET 0) e)) other,
@@ -130,12 +139,38 @@ BEGIN
   PERFORM ${code}.note_missing_parts(_link, _riders) WHERE ${isOld};
 END $switchback$;
 
--- For a new shard that may have lost its riders: all that the other links have yet to settle.
-CREATE FUNCTION ${code}.riders_afresh(_link integer) RETURNS SETOF ${code}.parcel LANGUAGE plpgsql STABLE ${pinned} AS $switchback$
+-- All that has been unsettled since before that transaction, in parts.
+CREATE FUNCTION ${code}.parts_from_before(_since xid) RETURNS SETOF jsonb LANGUAGE plpgsql STABLE ${pinned} AS $switchback$
 BEGIN
-  IF ${linksPerShard} > 1 AND NOT EXISTS (SELECT FROM ${move}.links WHERE doubt) THEN
+  RETURN QUERY
+    SELECT ${code}.part_of(array_agg(ROW(${keyOfK})::${code}.key), array_agg(k.epoch), array_agg(k.counter))
+    FROM (SELECT *, row_number() OVER () / 1000 AS page FROM ${move}.outbox WHERE age(poster::xid) > age(_since)) k GROUP BY page;
+END $switchback$;
+
+-- For a new shard that may have lost its riders: all that the other links have yet to settle, and what another move has left unsettled
+-- since this readmit began. Nothing tells any more which records went with that, so a disk from before the readmit must suspect them all.
+CREATE FUNCTION ${code}.riders_afresh(_link integer) RETURNS SETOF ${code}.parcel LANGUAGE plpgsql STABLE ${pinned} AS $switchback$
+DECLARE
+  _readmit record;
+  _other text;
+  _part jsonb;
+  _parcel ${code}.parcel;
+BEGIN
+  IF EXISTS (SELECT FROM ${move}.links WHERE doubt) THEN
+    RETURN;
+  END IF;
+  IF ${linksPerShard} > 1 THEN
     RETURN QUERY SELECT p.* FROM ${code}.backlog_of_others(_link) page, ${code}.pack_with_riders(_link, page, false) p;
   END IF;
+  SELECT epoch, xmin AS began INTO _readmit FROM ${move}.fences WHERE slice = _link * ${buckets};
+  FOR _other IN SELECT ${code}.other_moves() LOOP
+    FOR _part IN EXECUTE format('SELECT %s.parts_from_before($1)', _other) USING _readmit.began LOOP
+      _parcel.size := 0;
+      _parcel.settled := ${code}.riding(
+        _link, ARRAY[${code}.rider_of(jsonb_build_object('before_readmit', _readmit.epoch, 'missing_part', _part))], false);
+      RETURN NEXT _parcel;
+    END LOOP;
+  END LOOP;
 END $switchback$;
 
 -- Whether this store may lack one of the part's versions. Once a link has opened again, a later one proves nothing.
@@ -163,7 +198,9 @@ BEGIN
     FROM unnest((p.keys::${code}.key[])[:1]) k
     WHERE (SELECT coalesce(max(m.readmit), 0) FROM ${move}.marks m WHERE m.link = ${linkOfK}) <= ANY ((p.stamps::bigint[])[:${buckets}])) m(missing),
     coalesce(missing -> 'taken_back', missing -> 'missing_part') own
-  WHERE ${code}.lacks_part(own) AND NOT EXISTS (SELECT FROM ${state}.repairs WHERE label = own ->> 'keys' AND rows = missing);
+  WHERE CASE WHEN missing -> 'before_readmit' IS NULL THEN ${code}.lacks_part(own)
+             ELSE (missing ->> 'before_readmit')::bigint > ALL (SELECT readmit FROM ${move}.marks WHERE link = _link) END
+    AND NOT EXISTS (SELECT FROM ${state}.repairs WHERE label = own ->> 'keys' AND rows = missing);
 END $switchback$;
 
 CREATE FUNCTION ${code}.forget_parts_that_came() RETURNS void LANGUAGE plpgsql AS $switchback$
