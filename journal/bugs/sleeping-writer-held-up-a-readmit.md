@@ -21,3 +21,5 @@ The other sleeps in our SQL end within 3 s, or hold nothing that the awaited ste
 
 ## Test
 `DirectSqlTest.butItGivesWayToAReadmitThatNeedsItsLocks` and `whereItIsRefusedItWaitsForNoReadmit`. Both failed without the fix.
+
+The first of those failed once under load. It took any advisory lock in the database for the writer's, so the floor could be raised before the writer had come to the fence. It now waits for that session's fence lock.

@@ -11,6 +11,7 @@ import dev.switchback.protocol.data.Operation.Kind;
 import dev.switchback.protocol.spec.DirectSql;
 import dev.switchback.stores.api.Fences;
 import dev.switchback.stores.api.Standing;
+import dev.switchback.stores.postgres.sql.Names;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Collections;
@@ -124,9 +125,11 @@ class DirectSqlTest {
             }
             return null;
         });
-        while (!write.isDone() && move.old.texts("""
-                        SELECT 1 FROM pg_locks WHERE locktype = 'advisory'
-                          AND database = (SELECT oid FROM pg_database WHERE datname = current_database())""").isEmpty()) {
+        String holders = Names.of(Fixtures.DATASET).template().fill("""
+                SELECT pid FROM pg_locks JOIN pg_stat_activity USING (pid)
+                WHERE locktype = 'advisory' AND granted AND (classid::bigint, objid::bigint) = (${fenceLock})
+                  AND datname = current_database() AND usename = 'application'""");
+        while (!write.isDone() && move.old.texts(holders).isEmpty()) {
             Thread.sleep(5);
         }
         return write;
