@@ -117,10 +117,6 @@ record MoveLooker(DatasetShard datasetShard, Move move, int link) {
             return look(session, orders, oldFingerprint);
         }
         CodeVersion stamp = CodeVersion.parse(seen.stamp(), datasetShard.names());
-        if (move.isOld() && seen.shapeChanged() && seen.standing().alone() && !stamp.isOfEarlierRelease()) {
-            // The change has one copy, and no trigger tells of a new table's rows.
-            session.execute(template.fill("SELECT ${code}.note_written_alone()"));
-        }
         if ((move.isOld() || seen.shapeChanged()) && orders.layout().holdsAGroup() && !stamp.isOfEarlierRelease()) {
             new NewTables(session, datasetShard.names()).tend(seen.shapeChanged());
         }

@@ -1,4 +1,4 @@
--- Whether the old store has taken a write with no second copy. An agent remembers that, in case this disk is lost.
+-- Only an agent of release 0.6 calls this, during a rolling upgrade. Nothing goes by the mark that it sets.
 
 -- name: functions
 CREATE FUNCTION ${code}.note_written_alone() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $switchback$

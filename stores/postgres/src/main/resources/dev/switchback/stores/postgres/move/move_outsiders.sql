@@ -19,7 +19,6 @@ DECLARE
   _mirrored boolean;
   _may_have_gone boolean := pg_stat_get_xact_tuples_deleted('pg_class'::regclass) > 0;
 BEGIN
-  PERFORM ${code}.note_written_alone() FROM ${move}.fences WHERE slice = 0 AND alone;
   FOR _table IN
     SELECT coalesce(pg_partition_root(c.oid), c.oid) AS id, bool_or(l.mode <> 'RowExclusiveLock') AS altered, bool_or(written) AS written,
            bool_and(pg_has_role(relowner, 'USAGE')) AS ours, bool_and(c.relkind = 'S') AS is_sequence

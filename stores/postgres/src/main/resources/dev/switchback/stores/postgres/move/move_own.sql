@@ -141,9 +141,7 @@ FROM ${move}.fences f, ${state}.state WHERE f.slice = ${sliceOfK} AND generation
 
 -- name: after_write
   -- An authority's stamp is its epoch. A record that a transaction ties to others must travel with them.
-  IF _answer.mark IS NULL THEN
-    PERFORM ${code}.note_written_alone();
-  ELSE
+  IF _answer.mark IS NOT NULL THEN
     DECLARE
       _link integer := ${sliceOfK} / ${buckets};
       _apart boolean;
