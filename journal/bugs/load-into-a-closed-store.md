@@ -27,6 +27,10 @@ Once the old store serves, it may have written the same record, so only an opera
 
 The old store had no marks. It now has them, and saves in the same way after cutover. It is told no verdict, so its marks are renewed as each round begins, and contract compares with those.
 
+## What failed on the way
+A readmit that takes back added columns makes a trigger of ours for the length of its landing. The second question took that for a load, so the landing started over for ever, and the restored disk stayed closed.
+`NewcomerTablesTest` showed it, which had not been run again after this change. The marks now leave that trigger out.
+
 ## Cost
 A landing evaluates two constant expressions more, and runs no further query. They are planned again whenever one of the tables is analyzed, which reads each table's triggers. Neither was timed.
 Records that a load has not touched are saved too, since nothing tells them apart. An old store that was loaded after cutover goes on saving each record once, also after the repair.
