@@ -39,6 +39,10 @@ With table rows it has two entries for each table, which is why it does not ride
 
 Recording at `start` was the plan. A type that is made later would have been missed, and a move that 0.6 began has had no such start. A handoff comes after both.
 
+## What failed
+The first scan went by a column's name alone. An independent tester (a model) showed within ten minutes that `UPDATE links SET reltype = 17461` then stored another number, and that `max(id)` beside a cast was changed on its way out.
+We had tested only an application's column named `id`. Now `Relations` finds which relation each column is of, and a computed column is changed only if its own item of the select list has a type's number.
+
 ## What fell away
 `ToldTypes`, `ProgramTypes`, `TypeLookup`, `UnlistedTypes`, and a statement at each entry into a store. So did the rewriting of binary parameters: `array_recv` and `record_recv` check the number only between built-in types.
 The SQL function `told_types` stays for 0.6's routers, and the upgrade takes over what it holds.

@@ -30,4 +30,4 @@ All on paper.
 | Carry all settings but a list | An unknown private one would have the cluster refuse every plan. |
 | Carry mappings | A rebuild often exists to change them. |
 
-A field that OpenSearch may have guessed does not count as a change, or a new key in a document would stop a cutover to `dynamic: false`. So a plain field that is added by hand to a dynamic index after `start` is not noticed either.
+A field that OpenSearch may have guessed does not count as a change, or a new key in a document would stop a cutover to `dynamic: false`. So a field that is added by hand after `start`, to a dynamic index and just as a guess would be, is not noticed either.

@@ -45,9 +45,13 @@ record NumberedColumn(int place, Content content, int type, boolean isBinary) {
             Content content;
             if (type == OID || OID_LISTS.contains(type)) {
                 String name = Wire.readText(description.duplicate().readerIndex(nameAt));
-                content = table == 0 ? ofComputed(question) : ofStored(table, isFirstOfTable, name);
+                content = table == 0 ? ofComputed(question, name) : ofStored(table, isFirstOfTable, name);
             } else if (INTEGERS.contains(type) || INTEGER_LISTS.contains(type) || TEXTS.contains(type)) {
-                content = table == 0 && question.castsNumbers() ? Content.OBJECTS : null;
+                boolean isCastNumber = table == 0
+                        && !question.castNames().isEmpty()
+                        && question.castNames()
+                                .contains(Wire.readText(description.duplicate().readerIndex(nameAt)));
+                content = isCastNumber ? Content.OBJECTS : null;
             } else {
                 content = type == REGTYPE ? Content.TYPES : types.mayHoldNumbers(type) ? Content.CONTAINERS : null;
             }
@@ -58,8 +62,11 @@ record NumberedColumn(int place, Content content, int type, boolean isBinary) {
         return columns;
     }
 
-    private static @Nullable Content ofComputed(TypeQuestion question) {
-        return !question.isAsked() ? null : question.isOnlyAboutTypes() ? Content.TYPES : Content.OBJECTS;
+    private static @Nullable Content ofComputed(TypeQuestion question, String name) {
+        if (question.numberNames().contains(name)) {
+            return question.isOnlyAboutTypes() ? Content.TYPES : Content.OBJECTS;
+        }
+        return question.isAsked() && !question.readsApplication() ? Content.OBJECTS : null;
     }
 
     /** A view's column has the view for its table, and what the application stores is its own. */
@@ -67,7 +74,7 @@ record NumberedColumn(int place, Content content, int type, boolean isBinary) {
         if (TypeNumbers.isUsers(table) || CATALOGS_OF_LARGE_OBJECTS.contains(table)) {
             return null;
         }
-        return (table == PG_TYPE && isFirstOfTable) || TypeQuestion.COLUMNS.contains(name)
+        return (table == PG_TYPE && isFirstOfTable) || TypeQuestion.COLUMNS.containsKey(name)
                 ? Content.TYPES
                 : Content.OBJECTS;
     }

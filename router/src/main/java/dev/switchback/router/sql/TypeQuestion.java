@@ -1,6 +1,7 @@
 package dev.switchback.router.sql;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -10,32 +11,40 @@ import java.util.regex.Pattern;
  *
  * @param operands the literals and parameters that may be such numbers, in the text's order
  * @param isOnlyAboutTypes it reads no catalog of other objects, and no table
- * @param castsNumbers it may give a type's number as an integer or as text
+ * @param readsApplication it names a table or a view of the application's, whose values are never changed
+ * @param numberNames among them are the names of the result's columns that it computes from a type's number
+ * @param castNames the same, where that is cast to an integer or to text
  */
-record TypeQuestion(boolean isAsked, List<Operand> operands, boolean isOnlyAboutTypes, boolean castsNumbers) {
-    static final TypeQuestion NONE = new TypeQuestion(false, List.of(), false, false);
+record TypeQuestion(
+        boolean isAsked,
+        List<Operand> operands,
+        boolean isOnlyAboutTypes,
+        boolean readsApplication,
+        Set<String> numberNames,
+        Set<String> castNames) {
+    static final TypeQuestion NONE = new TypeQuestion(false, List.of(), false, false, Set.of(), Set.of());
 
-    /** The catalogs' columns that hold a type's number, but for pg_type's {@code oid}. */
-    static final Set<String> COLUMNS = Set.of(
-            "typelem",
-            "typarray",
-            "typbasetype",
-            "atttypid",
-            "enumtypid",
-            "rngtypid",
-            "rngsubtype",
-            "rngmultitypid",
-            "reltype",
-            "reloftype",
-            "contypid",
-            "prorettype",
-            "provariadic",
-            "castsource",
-            "casttarget",
-            "oprleft",
-            "oprright",
-            "oprresult",
-            "opcintype");
+    /** The columns that hold a type's number, with their catalogs, but for pg_type's {@code oid}. */
+    static final Map<String, String> COLUMNS = Map.ofEntries(
+            Map.entry("typelem", "pg_type"),
+            Map.entry("typarray", "pg_type"),
+            Map.entry("typbasetype", "pg_type"),
+            Map.entry("atttypid", "pg_attribute"),
+            Map.entry("enumtypid", "pg_enum"),
+            Map.entry("rngtypid", "pg_range"),
+            Map.entry("rngsubtype", "pg_range"),
+            Map.entry("rngmultitypid", "pg_range"),
+            Map.entry("reltype", "pg_class"),
+            Map.entry("reloftype", "pg_class"),
+            Map.entry("contypid", "pg_constraint"),
+            Map.entry("prorettype", "pg_proc"),
+            Map.entry("provariadic", "pg_proc"),
+            Map.entry("castsource", "pg_cast"),
+            Map.entry("casttarget", "pg_cast"),
+            Map.entry("oprleft", "pg_operator"),
+            Map.entry("oprright", "pg_operator"),
+            Map.entry("oprresult", "pg_operator"),
+            Map.entry("opcintype", "pg_opclass"));
 
     private static final Pattern SIGN = Pattern.compile("(?i)pg_type|pg_enum|pg_range|regtype|format_type|atttypid"
             + "|reltype|reloftype|contypid|prorettype|proargtypes|castsource|casttarget");
@@ -54,9 +63,13 @@ record TypeQuestion(boolean isAsked, List<Operand> operands, boolean isOnlyAbout
 
     /** @param executes the prepared statements that it runs */
     static TypeQuestion of(CharSequence sql, List<String> executes, Function<String, TypeQuestion> prepared) {
-        boolean isAsked = (hasSign(sql) && !TableNumbers.isQuestion(sql))
+        boolean mayBeAsked = (hasSign(sql) && !TableNumbers.isQuestion(sql))
                 || executes.stream().map(prepared).anyMatch(TypeQuestion::isAsked);
-        return isAsked ? new TypeQuestionScan(sql, prepared).read() : NONE;
+        return mayBeAsked
+                ? SqlTokens.of(sql)
+                        .map(tokens -> new TypeQuestionScan(sql, tokens, prepared).read())
+                        .orElse(NONE)
+                : NONE;
     }
 
     /** Every statement passes here, so the pattern is tried only on those that have a part of one of its words. */

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -284,6 +285,9 @@ class TypeNumbersTest extends PortFixture {
             mood   | 'mood'::regtype::oid
             mood   | CAST(atttypid AS integer) FROM pg_attribute WHERE attrelid = 'moods'::regclass AND attnum = 1
             mood   | enumtypid::text FROM pg_enum
+            mood   | pg_typeof(mood)::oid::bigint FROM moods
+            mood   | 'mood'::regtype::oid::int
+            mood   | min(e.enumtypid::int) AS n FROM moods, pg_enum e
             moods  | reltype FROM pg_class WHERE relname = 'moods'
             pair   | typelem, oid FROM pg_type WHERE typname = '_pair'""")
     void aLaterSessionIsToldTheFirstNumberHoweverItAsks(String type, String question) {
@@ -427,6 +431,33 @@ class TypeNumbersTest extends PortFixture {
                             .andThen(SYNC))
                     .read();
             assertThat(client.firstValue).endsWith(likeAnArray);
+        }
+    }
+
+    /** {@code ~} is the enum's first number, and {@code @} its own. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            ~ | UPDATE links SET reltype = ~ RETURNING reltype
+            ~ | UPDATE links SET qty = 1, reltype = ~ FROM pg_class c WHERE c.oid = 1247 RETURNING links.reltype
+            ~ | INSERT INTO links (format_type, qty) VALUES ('pg_type', ~) RETURNING qty -- regtype
+            ~ | INSERT INTO links (qty, format_type) VALUES (~, 'mood'::regtype) RETURNING qty
+            0 | SELECT count(*) FROM links WHERE reltype = ~ OR oid IN (~) OR links.typelem = ~
+            0 | SELECT count(*) FROM pg_type t, public.links l WHERE l.reltype = ~ OR l.oid = ~
+            0 | SELECT count(*) FROM pg_class WHERE EXISTS (SELECT FROM links WHERE reltype = ~)
+            @ | SELECT max(reltype::bigint) FROM links
+            @ | SELECT max(qty), 'mood'::regtype::oid::int FROM links
+            @ | SELECT max(oid), 'mood'::regtype::oid FROM links
+            @ | SELECT @ AS n, oid::int FROM pg_type WHERE typname = 'mood'""")
+    void soAreItsColumnsThatAreNamedLikeACatalogs(String answer, String sql) {
+        UnaryOperator<String> filled =
+                text -> text.replace("~", "" + numberOf(store, "mood")).replace("@", "" + numberOf(next, "mood"));
+        next.execute(filled.apply(
+                "CREATE TABLE links AS SELECT @ AS reltype, @ AS typelem, @ AS qty, @::oid AS oid, '' AS format_type"));
+        cutOver();
+        try (RawClient client = client()) {
+            client.ask("TABLE moods");
+
+            assertThat(client.ask(filled.apply(sql))).contains("D:" + filled.apply(answer) + " ");
         }
     }
 

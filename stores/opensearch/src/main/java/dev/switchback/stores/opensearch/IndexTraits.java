@@ -25,10 +25,14 @@ final class IndexTraits {
         }
     }
 
+    private static final Set<String> GUESSED_TYPES = Set.of("text", "long", "float", "boolean", "date", "object");
+
     private final Map<String, Trait> byName = new TreeMap<>();
+    private final String templates;
 
     /** @param index as {@link IndexAdmin#describe} gives it */
     IndexTraits(JsonNode index) {
+        templates = index.at("/mappings/dynamic_templates").toString();
         index.path("settings").forEachEntry((name, value) -> {
             if (!OF_ITS_OWN.matcher(name).matches()) {
                 add(name, value, false);
@@ -57,7 +61,7 @@ final class IndexTraits {
                 value.forEachEntry((name, inner) -> {
                     boolean isGuess = switch (parameter) {
                         case "properties" ->
-                            guesses && !inner.path("type").asString("").equals("alias");
+                            guesses && mayBeGuessed(inner.path("type").asString("object"));
                         case "fields" -> mayBeGuessed && name.equals("keyword");
                         default -> false;
                     };
@@ -77,6 +81,10 @@ final class IndexTraits {
                 add("the " + parameter + " of " + field, value, isOfGuess);
             }
         });
+    }
+
+    private boolean mayBeGuessed(String type) {
+        return GUESSED_TYPES.contains(type) || templates.contains('"' + type + '"');
     }
 
     private void add(String name, JsonNode value, boolean mayBeGuessed) {

@@ -77,6 +77,7 @@ class ServingDefinitionTest extends OnAServer {
             _settings | {'index.max_result_window':70000}                                | max_result_window
             _settings | {'index.query.default_field':null}                               | default_field was reset
             _mapping  | {'properties':{'name':{'type':'text','fields':{'raw':{'type':'keyword'}}}}} | name.raw
+            _mapping  | {'properties':{'shade':{'type':'keyword'}}}                       | shade
             _mapping  | {'properties':{'years':{'type':'alias','path':'age'}}}           | years
             _mapping  | {'properties':{'team':{'type':'keyword','ignore_above':9}}}      | ignore_above of team""")
     void aChangeAfterTheStartStopsCutoverUntilBothHaveIt(String part, String change, String named) {
