@@ -1,5 +1,5 @@
 # A move's old tables answered privileged roles with stale rows
-Status: fixed, but for a superuser's `COPY table TO` in a reshard. Checks: `loss-stale-reads-at-contract` `move-stale-at-contract`
+Status: fixed. Checks: `loss-stale-reads-at-contract` `move-stale-at-contract`
 
 ## Cause
 [The earlier fix](old-store-stale-at-contract.md) revoked `SELECT`, which binds neither a superuser nor `pg_read_all_data`, and the owner only late. The drop came last, and a backup could hold it up for hours.
@@ -45,12 +45,21 @@ So a backup that begins in the second before the controllers commit the contract
 
 Reasoned and not built: a column whose output fails, which `COPY t (id)` would pass; and keeping the exclusive lock until the drop, which ends with its agent.
 
-## Left
-An old server with several links, as in a reshard, keeps its names (`contract-superuser-copies-stale-rows`). Its other links still write the tables by name when the first has gone on alone, and a rename with
-the last comes too late. They would all have to be held, drained and closed in one step, though each has its own agent and epoch. That changes the protocol, and is not built.
-The names also stay if the plan keeps the old database, if a backup holds the tables during a readmit, or if our role may not create and drop a view beside them.
-So they do if a publication lists one: the drop waits for `ALTER PUBLICATION … DROP TABLE`, which `LastingVerdictTest` showed to fail on the view.
-There a superuser, a role with `BYPASSRLS` and the owner of a table with a restrictive policy can still dump the last rows.
+## No link goes on alone beside the names
+At first the names stayed in a reshard (`contract-superuser-copies-stale-rows`), in a kept database, beside a backup during a readmit, for a published or changed table, and where our role could make no view. A readmit also gave them back for a while.
+
+| Option for a reshard | Verdict |
+|---|---|
+| Rename early, and make the functions again for the new names | A table's name is in mappings, keys of a group's records and the agreed definitions. Not built. |
+| Rename with the first link | The others' writes would fail until their own step, which a long transaction can hold up. |
+| Have the links meet at a barrier | Each has a worker with its own backoff, so they might never all hold at once. |
+| One link holds, drains and closes all of its shard's | Taken (`Contraction`). Any agent may take any link's steps, and each link's are as before, so the model is unchanged. |
+
+The other cases now wait and name their cause, and a kept database stays renamed. A readmit during contract only reads the old tables, and does so through the views.
+With that, the shutter always goes up under the tables' lock, so the list of readers that might not notice it is deleted.
+
+It costs availability in one case: a link that restarts before the rename stays closed while a backup reads the old tables. It used to open, beside a table that could be copied stale.
+`OldReadersTest` has a case for each, and all failed without the change. The kept database is in `WholeDatabaseTest`.
 
 The shutter rests on what the planner does, not on a documented rule, so the test must run on each new release. It passes on 15 and 18.
 

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +27,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param courier carries the old store's writes to the new one
  * @param commit takes the new store's writes to the old one
+ * @param ofLink opens another link of the move, for its caller to retire
  */
-public record Ends(int link, End old, End next, Courier courier, Commit commit, Resolver resolver, Distance distance) {
+public record Ends(
+        int link,
+        End old,
+        End next,
+        Courier courier,
+        Commit commit,
+        Resolver resolver,
+        Distance distance,
+        IntFunction<Ends> ofLink) {
 
     static final String BETWEEN_AMENDMENTS = "one of the stores has yet to take in an amendment";
 
@@ -64,7 +74,8 @@ public record Ends(int link, End old, End next, Courier courier, Commit commit, 
                         () -> LinkSequences.tell(old, next)),
                 commit,
                 resolver,
-                distance);
+                distance,
+                other -> open(driver, orders, other, threads));
     }
 
     /** It goes on only for those who are waiting. */

@@ -80,7 +80,12 @@ final class LinkSteps {
             handOver(next, ofOld);
         }
         if (contracting) {
-            contract(!orders.readmit() && orders.epoch().isAfter(ofOld.highestEpoch()));
+            boolean served = !orders.readmit() && orders.epoch().isAfter(ofOld.highestEpoch());
+            if (served) {
+                // Only so that searches go on. An index that has not followed by then is compared with the new store.
+                requireIndexesFollowed.run();
+            }
+            new Contraction(ends, dataset, attempt).run(served);
         } else if (isAllForOld()) {
             next.fences().dropIdleKeys();
         }
@@ -95,32 +100,6 @@ final class LinkSteps {
             old.side().installAfter(() -> next.installed(dataset, attempt), dataset, attempt);
         }
         return next.installed(dataset, attempt);
-    }
-
-    /** @param served false after a readmit, and where an agent has stopped half way */
-    private void contract(boolean served) throws InterruptedException {
-        LockAttempt locks = served ? attempt : attempt.insisting();
-        if (served) {
-            // Only so that searches go on. An index that has not followed by then is compared with the new store.
-            requireIndexesFollowed.run();
-            // While both stores are still written. A link that is not served must not stay so for a reader.
-            old.side().outlastReaders(attempt);
-            ends.drain(next);
-        }
-        try (Fences.Hold held = next.fences().hold(locks)) {
-            if (served) {
-                // A lost commit gets the old store's word, and every later write meets its rules in the new store.
-                ends.drain(next);
-            }
-            held.fences().takeOverRules(locks);
-            if (served) {
-                old.side().withdrawTables(attempt);
-            }
-            // Once the old store has passed the epoch, it vouches for no read and serves no list.
-            requireAt(old.fences().close(everySlice(), attempt), everySlice());
-            old.side().shutOutReaders();
-            held.fences().contract(orders.epoch(), attempt);
-        }
     }
 
     /** Holds this end if taking it to these epochs would wait for the application. */
@@ -205,7 +184,6 @@ final class LinkSteps {
         boolean compared = false;
         if (ofOld.reconciling() && ofNew.reconciling()) {
             requireReadmit(ofOld);
-            old.side().restoreTables(locks);
             if (!contracting) {
                 new Arbiter(ends, epoch).requireOneAmendment();
             }
@@ -262,6 +240,7 @@ final class LinkSteps {
         }
         if (contracting) {
             next.fences().takeOverRules(locks);
+            new Contraction(ends, dataset, attempt).withdrawTables(false);
             old.side().shutOutReaders();
         }
         if (isEmpty(owedTo(next, ofNew)) != isEmpty(owedTo(old, ofOld))) {
@@ -363,7 +342,7 @@ final class LinkSteps {
         });
     }
 
-    private static void requireAt(Standing standing, List<Epoch> epochs) {
+    static void requireAt(Standing standing, List<Epoch> epochs) {
         if (!standing.valid()
                 || !areAt(standing.fences().stream().map(Standing.Fence::epoch).toList(), epochs)) {
             throw overtaken();

@@ -30,7 +30,8 @@ class ViewRefreshesTest {
                 new Courier(outbox, outbox, "next", Thread.ofPlatform().daemon()::start, express, () -> {});
         Seals seals = fake(
                 Seals.class, Map.of("look", _ -> new Seals.InFlight(Epoch.NONE, List.of(Epoch.NONE), List.of(), 0)));
-        Ends ends = new Ends(0, end("old", 1), end("next", 0), courier, null, new Resolver("old", null, seals), null);
+        Ends ends =
+                new Ends(0, end("old", 1), end("next", 0), courier, null, new Resolver("old", null, seals), null, null);
         ViewRefreshes refreshes = new ViewRefreshes(ends);
 
         try {

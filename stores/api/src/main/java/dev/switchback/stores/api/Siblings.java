@@ -65,6 +65,9 @@ public interface Siblings {
      */
     Optional<String> unsettledRepairs();
 
+    /** In the old store: whether contract has yet to take their names away, which no link may go on alone before. */
+    boolean tablesHaveTheirNames();
+
     /** In the old store: fails while any link may lack a record. */
     void requireAllReconciled();
 }

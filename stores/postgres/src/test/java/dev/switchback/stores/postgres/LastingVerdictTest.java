@@ -106,12 +106,12 @@ class LastingVerdictTest {
                 rig.old.alterAsSuperuser(SLOT);
                 rig.old.alter("CREATE PUBLICATION reports FOR TABLE items");
 
-                rig.commitContract().awaitWaiting(SENDS);
+                rig.beginContract().awaitWaiting(SENDS);
                 rig.old.alter("SET switchback.stale_reads = on");
                 assertThat(rig.old.texts(OLD_ROWS)).hasSize(6);
 
                 rig.old.alter("ALTER PUBLICATION reports DROP TABLE items");
-                rig.awaitFacts(facts -> facts.move() == null);
+                rig.contract();
             }
         });
     }

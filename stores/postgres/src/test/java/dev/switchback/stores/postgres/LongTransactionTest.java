@@ -100,8 +100,9 @@ class LongTransactionTest {
                 rig.awaitWaiting("(application, report)");
                 rig.awaitFacts(facts -> !facts.move().alone());
             }
-            rig.awaitFacts(facts -> facts.move().alone());
+            rig.awaitWaiting("(application, pg_dump)");
         }
+        rig.awaitFacts(facts -> facts.move().alone());
     }
 
     @Test

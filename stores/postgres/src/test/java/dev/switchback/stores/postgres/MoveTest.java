@@ -388,10 +388,12 @@ class MoveTest {
         rig.awaitFault("schema_changed");
 
         // As if the column had come just after the gate.
-        rig.commitContract().awaitWaiting("a column that the move does not know");
+        rig.beginContract().awaitWaiting("a column that the move does not know");
 
         rig.old.alter("SET switchback.stale_reads = on");
         assertThat(rig.old.texts("SELECT DISTINCT colour FROM boxes")).containsExactly("red");
+        rig.old.alter("ALTER TABLE boxes DROP colour");
+        assertThat(rig.contract().old.tables()).doesNotContain("boxes");
     }
 
     @ParameterizedTest

@@ -137,10 +137,14 @@ class WholeDatabaseTest {
 
             rig.commitContract().awaitFacts(facts -> facts.move() == null);
 
-            for (String sql : List.of("TABLE names", "INSERT INTO sale_low VALUES (3, 1)", "TRUNCATE person")) {
+            for (String sql : List.of("TABLE names", "INSERT INTO sale_low VALUES (3, 1)")) {
                 assertThatThrownBy(() -> rig.old.alterAsSuperuser(sql)).hasMessageContaining("has moved");
             }
-            rig.old.alter("DROP SCHEMA " + Names.of(Fixtures.DATASET).closed() + " CASCADE");
+            assertThatThrownBy(() -> rig.old.alterAsSuperuser("TRUNCATE person"))
+                    .hasMessageContaining("is not a table");
+            assertThatThrownBy(() -> rig.old.alterAsSuperuser("COPY person TO '/dev/null'"))
+                    .hasMessageContaining("cannot copy from view");
+            rig.old.alter("SELECT " + Names.of(Fixtures.DATASET).closed() + ".reopen()");
             assertThat(rig.old.rowsOf(rig.old.tables())).isEqualTo(rows);
             assertThat(rig.old.texts("SELECT tgname FROM pg_trigger WHERE NOT tgisinternal"))
                     .containsExactlyInAnyOrder("found", "look");

@@ -114,6 +114,7 @@ public record PostgresLeftovers(DatasetShard datasetShard, Predicate<Moving> isM
                 .render("move/move_readers#leave_closed");
         return "\nDO " + Sql.literal(closing) + ";\n"
                 + MoveEnding.of(session, names, installed.tables(), transplant.unguardOld())
+                + new WithdrawnTables(datasetShard).withdrawingForGood()
                 + DeferredDrops.dropSchemasOf(names);
     }
 

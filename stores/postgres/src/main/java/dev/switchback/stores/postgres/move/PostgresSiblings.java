@@ -158,6 +158,11 @@ record PostgresSiblings(LinkCalls calls) implements Siblings {
     }
 
     @Override
+    public boolean tablesHaveTheirNames() {
+        return new WithdrawnTables(calls.datasetShard()).names().isEmpty();
+    }
+
+    @Override
     public void requireAllReconciled() {
         calls.run("require_no_doubt()");
     }

@@ -1,8 +1,8 @@
 -- The end of plain SQL's reads in a move's old store.
 
 -- name: shut_out
--- It waits for no reader. COPY of a whole table plans nothing, and so passes the shutter, unless row security binds
--- its role. So that is put on, with a policy that hides nothing. The REVOKE is for a table that a reader holds.
+-- Under the tables' lock. COPY of a whole table plans nothing, and so passes the shutter, unless row security binds
+-- its role. So that is put on, with a policy that hides nothing. The REVOKE is for a role that bypasses it.
 -- The owner keeps its right, because foreign keys are checked with it, and other links may still land records.
 DECLARE
   _changed json;
@@ -19,9 +19,6 @@ BEGIN
   END IF;
   _changed := (SELECT coalesce(json_agg(r), '[]') FROM (SELECT holder, kind, name FROM ${code}.redefined) r);
   EXECUTE ${shutter};
-  IF ${isLocked} THEN
-    COMMENT ON FUNCTION ${move}.shutter() IS '{}';
-  END IF;
   FOR _statement IN
     SELECT format('CREATE STATISTICS %1$s.shutter_%2$s ON (%1$s.shutter()) FROM %3$s', ${moveName}, id::oid, id) FROM (${tables}) t
     UNION
@@ -34,11 +31,7 @@ BEGIN
     EXECUTE _statement;
   END LOOP;
   FOR _statement IN ${binding} LOOP
-    BEGIN
-      EXECUTE _statement;
-    EXCEPTION WHEN lock_not_available THEN
-      NULL;
-    END;
+    EXECUTE _statement;
   END LOOP;
   -- Any other change that the new store lacks must still stop the drop.
   PERFORM ${code}.agree(json_agg(r))
@@ -65,7 +58,7 @@ END $switchback$
 
 -- name: binding
 -- A restrictive policy would hide rows from us too, so the owner of such a table stays unbound.
-SELECT format('LOCK ONLY %1$s NOWAIT; CREATE POLICY switchback_moved ON %1$s TO %2$s USING (true);
+SELECT format('CREATE POLICY switchback_moved ON %1$s TO %2$s USING (true);
                ALTER TABLE %1$s ENABLE ROW LEVEL SECURITY, %3$s FORCE ROW LEVEL SECURITY',
               id, CASE WHEN relrowsecurity THEN relowner::regrole::text ELSE 'PUBLIC' END,
               (SELECT 'NO' FROM pg_policy WHERE polrelid = id AND NOT polpermissive LIMIT 1))
@@ -114,20 +107,3 @@ END;
 
 -- name: is_open
 SELECT to_regprocedure(${moveName} || '.shutter()') IS NULL AND to_regnamespace(${moveName}) IS NOT NULL
-
--- name: unaware
--- The transactions that held a table when the shutter went up, and so may never notice it. Its comment lists them.
-obj_description(to_regprocedure(${moveName} || '.shutter()'), 'pg_proc')::text[]
-
--- name: note_unaware
--- Only after the shutter's commit is the list complete. pg_dump sees one earlier moment, so it reads nothing stale.
-BEGIN
-  IF to_regprocedure(${moveName} || '.shutter()') IS NULL OR ${unaware} IS NOT NULL THEN
-    RETURN;
-  END IF;
-  PERFORM FROM ${move}.move FOR UPDATE;
-  EXECUTE format('COMMENT ON FUNCTION %s.shutter() IS %L', ${moveName}, coalesce(${unaware}, ARRAY(
-    SELECT DISTINCT virtualtransaction FROM pg_locks l JOIN pg_stat_activity a USING (pid)
-    WHERE granted AND relation IN (${tables}) AND datname = current_database() AND usesysid IS NOT NULL
-      AND application_name NOT IN ('pg_dump', 'switchback'))));
-END;

@@ -16,26 +16,22 @@ WHERE description = ${mark} AND pg_has_role(v.relowner, 'USAGE')
 SELECT (pg_identify_object('pg_class'::regclass, id, 0)).identity FROM (${standIns}) s ORDER BY id
 
 -- name: is_due
--- A server's other links would still write the tables by name. So must an operator who has a change to undo,
--- or a table to take out of a publication.
-SELECT CASE WHEN NOT EXISTS (${standIns}) AND to_regprocedure(${moveName} || '.shutter()') IS NOT NULL
-                 AND EXISTS (SELECT FROM ${move}.move WHERE is_old AND layout <= ${layout})
-                 AND (SELECT count(*) = 1 FROM ${move}.links)
-                 AND NOT EXISTS (SELECT FROM pg_publication_rel WHERE prrelid IN (${tables}))
-            THEN (SELECT shape = ${code}.shape() FROM ${state}.state) ELSE false END
+-- A call that comes late must leave a later move's tables alone.
+SELECT NOT EXISTS (${standIns}) AND EXISTS (SELECT FROM ${move}.move WHERE is_old AND layout <= ${layout})
 
--- name: are_read
-SELECT EXISTS (SELECT FROM pg_locks l LEFT JOIN pg_stat_activity a USING (pid)
-               WHERE granted AND relation IN (${tables}) AND application_name IS DISTINCT FROM 'switchback'
-                 AND l.database = (SELECT oid FROM pg_database WHERE datname = current_database()))
+-- name: lacking_rights
+SELECT DISTINCT relnamespace::regnamespace::text, format('GRANT CREATE ON SCHEMA %s TO %I', relnamespace::regnamespace, current_user)
+FROM (${tables}) t JOIN pg_class c ON c.oid = t.id WHERE NOT has_schema_privilege(relnamespace, 'CREATE')
+
+-- name: have_changed
+-- The drop would wait for that to be undone, which a view over the table would not allow.
+SELECT shape <> ${code}.shape() FROM ${state}.state
 
 -- name: withdraw
+DO $switchback$
 DECLARE
   _t record;
 BEGIN
-  IF NOT (${isDue}) THEN
-    RETURN;
-  END IF;
   -- An event trigger that would keep us from undoing this stops it here.
   CREATE VIEW ${move}.trial AS SELECT;
   DROP VIEW ${move}.trial;
@@ -46,13 +42,17 @@ BEGIN
                     GRANT SELECT, INSERT, UPDATE, DELETE ON %1$s.%2$I TO PUBLIC;
                     COMMENT ON VIEW %1$s.%2$I IS %4$L', _t.schema, _t.relname, _t.away, ${mark});
   END LOOP;
-EXCEPTION WHEN insufficient_privilege THEN
-  -- Our role may create nothing in their schema. Contract cannot be undone, so it must go on.
-  NULL;
-END;
+END $switchback$
+
+-- name: reopen
+CREATE FUNCTION ${closed}.reopen() RETURNS void LANGUAGE plpgsql AS $reopen$
+BEGIN
+  EXECUTE ${restoring};
+  DROP SCHEMA ${closed} CASCADE;
+END $reopen$
 
 -- name: restore
-DO $switchback$
+DO $restore$
 DECLARE
   _statement text;
 BEGIN
@@ -61,4 +61,4 @@ BEGIN
   LOOP
     EXECUTE _statement;
   END LOOP;
-END $switchback$;
+END $restore$;

@@ -1,0 +1,136 @@
+package dev.switchback.agent.move;
+
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.orders.ShardOrders;
+import dev.switchback.stores.api.Fences;
+import dev.switchback.stores.api.LockAttempt;
+import dev.switchback.stores.api.Siblings;
+import dev.switchback.stores.api.Standing;
+import dev.switchback.stores.api.StoreException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Lets a link's new store go on alone. Before any link of an old shard does, that shard's tables lose their names, so that nobody can
+ * dump stale rows. No record can land there afterwards, so one link takes the step for all of the shard's links that are being served.
+ */
+record Contraction(Ends own, DatasetOrders dataset, LockAttempt attempt) {
+
+    /** @param served false after a readmit, and where an agent has stopped half way */
+    void run(boolean served) throws InterruptedException {
+        if (withdrawTables(served)) {
+            return;
+        }
+        LockAttempt locks = served ? attempt : attempt.insisting();
+        if (served) {
+            own.drain(own.next());
+        }
+        try (Fences.Hold held = own.next().fences().hold(locks)) {
+            if (served) {
+                own.drain(own.next());
+            }
+            held.fences().takeOverRules(locks);
+            goOnAlone(own, held);
+        }
+    }
+
+    /** Does nothing once the names are gone. Says whether this link has gone on alone with that. */
+    boolean withdrawTables(boolean served) throws InterruptedException {
+        if (!own.old().side().siblings().filter(Siblings::tablesHaveTheirNames).isPresent()) {
+            return false;
+        }
+        List<Ends> links = new ArrayList<>();
+        try {
+            int perShard = dataset.slicing().linksPerShard();
+            int first = own.link() / perShard * perShard;
+            for (int link = first; link < first + perShard; link++) {
+                links.add(link == own.link() ? own : own.ofLink().apply(link));
+                if (served && link < own.link() && !isAlone(links.getLast())) {
+                    throw new StoreException(
+                            StoreException.Kind.NOT_READY,
+                            StoreException.OTHER_LINKS,
+                            "it goes on alone together with the link to "
+                                    + links.getLast().next().name(),
+                            null);
+                }
+            }
+            // While both stores are still written.
+            own.old().side().outlastReaders(attempt);
+            List<Ends> beingServed =
+                    links.stream().filter(link -> isServed(link, served)).toList();
+            withdrawUnderHolds(beingServed);
+            return beingServed.contains(own) && !ordersOf(own).readmit();
+        } finally {
+            links.stream().filter(link -> link.link() != own.link()).forEach(Ends::retire);
+        }
+    }
+
+    private void withdrawUnderHolds(List<Ends> links) throws InterruptedException {
+        for (Ends link : links) {
+            link.drain(link.next());
+        }
+        Map<Ends, Fences.Hold> holds = new LinkedHashMap<>();
+        try {
+            for (Ends link : links) {
+                holds.put(link, link.next().fences().hold(attempt));
+            }
+            for (Map.Entry<Ends, Fences.Hold> held : holds.entrySet()) {
+                // A lost commit gets the old store's word, and every later write meets its rules in the new store.
+                held.getKey().drain(held.getKey().next());
+                held.getValue().fences().takeOverRules(attempt);
+            }
+            own.old().side().withdrawTables(attempt);
+            holds.forEach((link, held) -> {
+                if (!ordersOf(link).readmit()) {
+                    goOnAlone(link, held);
+                }
+            });
+        } finally {
+            holds.values().forEach(Fences.Hold::close);
+        }
+    }
+
+    private void goOnAlone(Ends link, Fences.Hold held) {
+        ShardOrders orders = ordersOf(link);
+        List<Epoch> everySlice = Collections.nCopies(orders.routes().size(), orders.epoch());
+        // Once the old store has passed the epoch, it vouches for no read and serves no list.
+        LinkSteps.requireAt(link.old().fences().close(everySlice, attempt), everySlice);
+        link.old().side().shutOutReaders();
+        held.fences().contract(orders.epoch(), attempt);
+    }
+
+    /** A link that is closed must not stay so for another's new store, whose writes then fail until it is back. */
+    private boolean isServed(Ends link, boolean mayWait) {
+        Optional<Standing> ofNew;
+        try {
+            ofNew = link.next().fences().read();
+        } catch (StoreException e) {
+            if (mayWait || e.kind() != StoreException.Kind.UNREACHABLE) {
+                throw e;
+            }
+            return false;
+        }
+        Epoch epoch = ordersOf(link).epoch();
+        return ofNew.filter(next -> next.valid() && !next.alone())
+                        .filter(next -> next.fences().stream().allMatch(Standing.Fence::authority))
+                        .isPresent()
+                && link.old()
+                        .fences()
+                        .read()
+                        .filter(old -> old.valid() && epoch.isAfter(old.highestEpoch()))
+                        .isPresent();
+    }
+
+    private static boolean isAlone(Ends link) {
+        return link.next().fences().read().filter(Standing::alone).isPresent();
+    }
+
+    private ShardOrders ordersOf(Ends link) {
+        return dataset.shards().get(link.link());
+    }
+}
