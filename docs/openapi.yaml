@@ -81,7 +81,7 @@ paths:
           headers:
             Switchback-Epoch: {$ref: "#/components/headers/Epoch"}
             Switchback-Layout: {$ref: "#/components/headers/Layout"}
-            Switchback-Incomplete-Records: {schema: {type: string}, description: "How many records the index holds without a value that it has rejected. Absent if there are none."}
+            Switchback-Incomplete-Records: {required: true, schema: {type: string}, description: "How many records the index holds without a value that it has rejected."}
           content: {application/json: {schema: {type: object}}}
         "400":
           description: OpenSearch, or the router, refused the search.

@@ -30,4 +30,6 @@ All on paper.
 | Carry all settings but a list | An unknown private one would have the cluster refuse every plan. |
 | Carry mappings | A rebuild often exists to change them. |
 
+The first version knew only the default guesses. A tester (a model) showed that a rebuild which changes a dynamic template could then never be cut over, so all of a new field counts as a guess where there are templates.
+
 A field that OpenSearch may have guessed does not count as a change, or a new key in a document would stop a cutover to `dynamic: false`. So a field that is added by hand after `start`, to a dynamic index and just as a guess would be, is not noticed either.

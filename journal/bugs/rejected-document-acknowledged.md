@@ -66,5 +66,5 @@ and walks all keys for that (`DigestedKeys`). The key could not ride in the docu
 would have kept it one, and so blocked cutover. Test: `SearchKeysIT`.
 
 ## In 0.7: the searcher is told (A23)
-A search by the rejected field still missed the record, and nothing in its reply said so. Each reply now has `Switchback-Incomplete-Records` while there are any. The shards are asked after the search's refresh, since its drain is what finds a rejection,
+A search by the rejected field still missed the record, and nothing in its reply said so. Each answer now counts them in `Switchback-Incomplete-Records`. The shards are asked after the search's refresh, since its drain is what finds a rejection,
 and while OpenSearch works, so no round trip is added. It is a header because the body is OpenSearch's own. Test: `SearchesTest.aReplyCountsTheRecordsThatItsOwnRefreshHasFoundIncomplete`, and `SearchMoveIT`.

@@ -57,7 +57,7 @@ final class SearchExchange {
                 .putHeader(HttpHeaders.CONTENT_TYPE, "application/json")
                 .putHeader(RecordBodies.LAYOUT, reply.layout())
                 .putHeader(RecordBodies.EPOCH, reply.epoch().toString());
-        if (reply.incompleteRecords() > 0) {
+        if (reply.status() == 200) {
             response.putHeader(SearchReply.INCOMPLETE_HEADER, Long.toString(reply.incompleteRecords()));
         }
         return Buffer.buffer(reply.body());

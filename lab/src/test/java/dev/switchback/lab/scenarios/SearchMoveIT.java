@@ -55,7 +55,7 @@ class SearchMoveIT extends SearchScenario {
                 .hasValue("1");
         records.put(BOB, named("Bob")).expect(200);
         assertThat(searches.search(Searches.byId(BOB)).response().headers().firstValue(SearchReply.INCOMPLETE_HEADER))
-                .isEmpty();
+                .hasValue("0");
         expectPromisesKeptBy(Layouts.NEW, first);
     }
 

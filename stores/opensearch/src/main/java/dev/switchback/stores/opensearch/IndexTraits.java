@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** An index's settings and mappings, as single values that can be compared with another's. */
@@ -18,8 +19,20 @@ final class IndexTraits {
 
     private static final Set<String> HOLD_FIELDS = Set.of("properties", "fields", "derived");
 
-    /** @param mayBeGuessed OpenSearch may have made it for a document, and so would make it wherever that document goes */
-    record Trait(String name, String value, boolean mayBeGuessed) {
+    /**
+     * @param mayBeGuessed OpenSearch may have made it for a document, and so would make it wherever that document goes
+     * @param templatedField if a template may have made it along with a field, that field's own trait
+     */
+    record Trait(
+            String name,
+            String value,
+            boolean mayBeGuessed,
+            @Nullable Trait templatedField) {
+        /** @param before the hashes of an earlier time */
+        boolean mayBeGuessedSince(Set<Integer> before) {
+            return mayBeGuessed || (templatedField != null && !before.contains(templatedField.hash()));
+        }
+
         int hash() {
             return (name + '=' + value).hashCode();
         }
@@ -29,16 +42,18 @@ final class IndexTraits {
 
     private final Map<String, Trait> byName = new TreeMap<>();
     private final String templates;
+    private final boolean hasTemplates;
 
     /** @param index as {@link IndexAdmin#describe} gives it */
     IndexTraits(JsonNode index) {
         templates = index.at("/mappings/dynamic_templates").toString();
+        hasTemplates = !templates.isEmpty() || index.path("mappings").has("dynamic_date_formats");
         index.path("settings").forEachEntry((name, value) -> {
             if (!OF_ITS_OWN.matcher(name).matches()) {
-                add(name, value, false);
+                add(name, value, false, null);
             }
         });
-        addMapping("", index.path("mappings"), true, false);
+        addMapping("", index.path("mappings"), true, false, null);
     }
 
     Collection<Trait> all() {
@@ -53,7 +68,8 @@ final class IndexTraits {
         return valueOf(trait.name()).filter(trait.value()::equals).isPresent();
     }
 
-    private void addMapping(String field, JsonNode mapping, boolean isInDynamic, boolean mayBeGuessed) {
+    private void addMapping(
+            String field, JsonNode mapping, boolean isInDynamic, boolean mayBeGuessed, @Nullable Trait templated) {
         String dynamic = mapping.path("dynamic").asString("");
         boolean guesses = dynamic.isEmpty() ? isInDynamic : dynamic.equals("true") || dynamic.endsWith("templates");
         mapping.forEachEntry((parameter, value) -> {
@@ -66,19 +82,24 @@ final class IndexTraits {
                         default -> false;
                     };
                     if (!name.equals(TombstoneDocuments.FIELD)) {
-                        addMapping(field.isEmpty() ? name : field + "." + name, inner, guesses, isGuess);
+                        String path = field.isEmpty() ? name : field + "." + name;
+                        Trait own = isGuess && hasTemplates && inner.has("type")
+                                ? new Trait(
+                                        "the field " + path, inner.path("type").asString(), true, null)
+                                : null;
+                        addMapping(path, inner, guesses, isGuess, parameter.equals("fields") ? templated : own);
                     }
                 });
             } else if (field.isEmpty()) {
                 // _meta is a team's note, and changes no search.
                 if (!parameter.equals("_meta")) {
-                    add("the mappings' " + parameter, value, false);
+                    add("the mappings' " + parameter, value, false, null);
                 }
             } else if (parameter.equals("type")) {
-                add("the field " + field, value, mayBeGuessed);
+                add("the field " + field, value, mayBeGuessed, templated);
             } else {
                 boolean isOfGuess = mayBeGuessed && (parameter.equals("ignore_above") && value.asInt(0) == 256);
-                add("the " + parameter + " of " + field, value, isOfGuess);
+                add("the " + parameter + " of " + field, value, isOfGuess, templated);
             }
         });
     }
@@ -87,7 +108,9 @@ final class IndexTraits {
         return GUESSED_TYPES.contains(type) || templates.contains('"' + type + '"');
     }
 
-    private void add(String name, JsonNode value, boolean mayBeGuessed) {
-        byName.put(name, new Trait(name, value.isValueNode() ? value.asString() : value.toString(), mayBeGuessed));
+    private void add(String name, JsonNode value, boolean mayBeGuessed, @Nullable Trait templated) {
+        byName.put(
+                name,
+                new Trait(name, value.isValueNode() ? value.asString() : value.toString(), mayBeGuessed, templated));
     }
 }

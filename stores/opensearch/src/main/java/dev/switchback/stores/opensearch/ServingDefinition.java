@@ -126,7 +126,7 @@ record ServingDefinition(Held serving) {
         Set<Integer> before = new HashSet<>(predecessor.traits());
         JsonNode carried = IndexAdmin.object(predecessor.carriedSettings());
         Stream<String> made = now.all().stream()
-                .filter(trait -> !before.contains(trait.hash()) && !trait.mayBeGuessed() && !next.has(trait))
+                .filter(trait -> !before.contains(trait.hash()) && !trait.mayBeGuessedSince(before) && !next.has(trait))
                 .map(ServingDefinition::inWords);
         Stream<String> reset = next.all().stream()
                 .filter(trait -> carried.has(trait.name())

@@ -102,6 +102,20 @@ class ServingDefinitionTest extends OnAServer {
     }
 
     @Test
+    void norDoesAFieldThatATemplateMakes() {
+        String templates = "{'dynamic_templates':[{'words':{'path_match':'attrs.*',"
+                + "'mapping':{'type':'text','analyzer':'%s','fields':{'%1$s':{'type':'keyword'}}}}}]}";
+        behind.call("PUT", "/lamps-1/_mapping", templates.formatted("simple"));
+        IndexLayout layout = rebuilt("{}", templates.formatted("whitespace"));
+
+        for (IndexLayout each : List.of(serving, layout)) {
+            store.write(each, WriteAliases.FIRST, List.of(document("1", 1, "{'attrs':{'size':'large'}}")));
+        }
+
+        assertThat(store.obstacleToCutover(layout)).isEmpty();
+    }
+
+    @Test
     void aRebuildThatTheReleaseBeforeBeganMustBeGivenTheSettings() {
         behind.call("PUT", "/lamps-1/_settings", LIVE);
         IndexLayout layout = layout("lamps", 2);
