@@ -58,6 +58,7 @@ A table that a loop in the server obeys would need no such time, but would hold 
 ## Lost notifications
 No SQL shows a transaction's notifications, nor who listens. So all direct sessions are ended, but only where a function or rule notifies, or a sealed transaction's session did. The routers say which sessions are theirs:
 ending those too would turn their commits in flight into further lost ones. A sequence in the store notes what has been seen to, so another agent takes over, and the resolver itself still needs no controller.
+Without the right to end them, `cutover` is refused. A `NOTIFY` that is first seen after it is refused at its commit, if a session is there that could not be ended. A superuser's counts for neither, or a DBA's `psql` would stop the application.
 
 ## A named old store
 To refuse every read beside a silent new store would have been simple, and would have stopped them in each outage. But the old store keeps its yes to a commit until the new one has been seen to have that.

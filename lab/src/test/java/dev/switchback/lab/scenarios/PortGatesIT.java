@@ -52,6 +52,8 @@ class PortGatesIT extends PortScenario {
         cluster.asSuperuser(Side.NEW.store).execute("CREATE ROLE " + clerk + " LOGIN PASSWORD 'secret'");
         run("cutover");
         assertThat(ofClerk.text("SELECT current_user")).isEqualTo(clerk);
+        // Or a later scenario that notifies would be asked for the right to end its sessions.
+        cluster.asSuperuser(Side.NEW.store).execute("DROP ROLE " + clerk);
     }
 
     @Test

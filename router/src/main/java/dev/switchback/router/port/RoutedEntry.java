@@ -128,7 +128,10 @@ final class RoutedEntry implements Entry {
     }
 
     @Override
-    public @Nullable String beforeCommitSql(boolean hasCause) {
+    public @Nullable String beforeCommitSql(boolean hasCause, boolean mayNotify) {
+        if (hasCause && mayNotify && mode() == Mode.OLD && admission.notesNotifying()) {
+            return new StoreCalls(dataset).beforeCommitNotifying();
+        }
         return hasCause || admission.checksEveryCommit() ? beforeCommitSql : null;
     }
 

@@ -44,6 +44,10 @@ record StoreCalls(String dataset) {
         return "SELECT " + function("before_commit()");
     }
 
+    String beforeCommitNotifying() {
+        return beforeCommit() + " FROM " + function("note_notifying()") + " noted";
+    }
+
     Entry.AroundProcedure aroundProcedure() {
         return new Entry.AroundProcedure(
                 "SELECT " + function("before_commits()"), "SELECT " + function("after_commits($1)"));

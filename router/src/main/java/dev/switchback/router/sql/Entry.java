@@ -67,7 +67,7 @@ public interface Entry {
      * @param hasCause the transaction may have written, or the client may have chosen its isolation level
      */
     @Nullable
-    String beforeCommitSql(boolean hasCause);
+    String beforeCommitSql(boolean hasCause, boolean mayNotify);
 
     /** What makes up for that where a procedure commits by itself, or null. */
     @Nullable

@@ -206,7 +206,8 @@ final class TransactionEnd {
             steps.add(wrote);
         }
         boolean mayHaveOwnLevel = server.hasOwnSettings && !server.readsCommitted;
-        String before = transaction.entry.beforeCommitSql(inBlock || mayHaveOwnLevel || transaction.ranMoreThanQueries);
+        String before = transaction.entry.beforeCommitSql(
+                inBlock || mayHaveOwnLevel || transaction.ranMoreThanQueries, transaction.mayNotify);
         if (before != null) {
             writer = server.run(before);
             steps.add(writer);
@@ -327,7 +328,7 @@ final class TransactionEnd {
         Answer before = leave.before();
         List<Answer> steps = new ArrayList<>(4);
         steps.add(server.run("BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE"));
-        String confirms = transaction.standbysMayLackIt ? null : transaction.entry.beforeCommitSql(true);
+        String confirms = transaction.standbysMayLackIt ? null : transaction.entry.beforeCommitSql(true, false);
         if (confirms != null) {
             steps.add(server.run(confirms));
         }

@@ -241,7 +241,7 @@ final class StandInRouter implements Databases, Database, Room, Roster, Neighbou
         }
 
         @Override
-        public String beforeCommitSql(boolean hasCause) {
+        public String beforeCommitSql(boolean hasCause, boolean mayNotify) {
             return hasCause ? beforeCommitSql : null;
         }
 

@@ -25,6 +25,7 @@ class IdleSessionsTest {
     private static final String TOLD = Names.of(Fixtures.DATASET)
             .template()
             .fill("SELECT last_value || ' ' || is_called FROM ${move}.listeners_told");
+    private static final String NOTE = Names.of(Fixtures.DATASET).template().fill("SELECT ${sql}.note_notifying()");
     private static final String WAKES = """
             CREATE FUNCTION wake() RETURNS void LANGUAGE sql AS $$ SELECT pg_notify('jobs', '') $$""";
 
@@ -89,10 +90,11 @@ class IdleSessionsTest {
                     .filter(name -> !name.startsWith(claimed))
                     .collect(Collectors.toSet())));
             String before = text(next, TOLD);
-            rig.lose("INSERT INTO jobs VALUES (1);"
-                    + (toldBy.equals("the port")
-                            ? Names.of(Fixtures.DATASET).template().fill("SELECT ${sql}.note_notifying()")
-                            : ""));
+            if (toldBy.equals("the port")) {
+                next.alter(
+                        Names.of(Fixtures.DATASET).template().fill("SELECT setval(${moveName} || '.has_notified', 1)"));
+            }
+            rig.lose("INSERT INTO jobs VALUES (1)");
 
             Seals seals = rig.side(false).seals();
             if (toldBy.equals("a readmit")) {
@@ -118,10 +120,25 @@ class IdleSessionsTest {
     }
 
     @Test
-    void soCutoverAsksForTheRightToEndThem() throws SQLException {
+    void oneThatCouldNotBeEndedHasAWriterThatNotifiesRefused() throws SQLException {
+        rig.cutOver();
+        try (Connection _ = next.connectClerk()) {
+            assertThatThrownBy(() -> rig.begin("INSERT INTO jobs VALUES (1); " + NOTE))
+                    .hasFieldOrPropertyWithValue("SQLState", "0A000")
+                    .hasMessageContaining("GRANT pg_signal_backend");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void soCutoverAsksForTheRightToEndThem(boolean inCode) throws SQLException {
         assertThat(rig.side(false).obstaclesToCutover()).isEmpty();
 
-        next.alter(WAKES);
+        if (inCode) {
+            next.alter(WAKES);
+        } else {
+            rig.old.write("INSERT INTO jobs VALUES (1); " + NOTE);
+        }
 
         assertThat(rig.side(false).obstaclesToCutover())
                 .singleElement()

@@ -34,15 +34,21 @@ final class DirectListeners {
         return template.with("inCode", template.render(QUERIES + "in_code"));
     }
 
-    static List<Blocker> againstCutover(Session newStore) {
+    /** Whether a writer on the port has, in its own SQL. */
+    static boolean hasNotified(Session oldStore, SqlTemplate names) {
+        return oldStore.isTrue(names.render(QUERIES + "has_notified"));
+    }
+
+    static List<Blocker> againstCutover(Session newStore, boolean hasNotified) {
         return newStore.query(
                 withSearchOfCode(new SqlTemplate()).render(QUERIES + "out_of_reach"),
                 row -> Blocker.of(
                         "cannot_end_listeners",
-                        "the database's code sends notifications, and if one were lost with its router the agents could not end"
+                        "the application sends notifications, and if one were lost with its router the agents could not end"
                                 + " the sessions of a role such as " + row.getString(2)
                                 + ", which may be waiting for it",
-                        "run in the new store: GRANT pg_signal_backend TO " + row.getString(1)));
+                        "run in the new store: GRANT pg_signal_backend TO " + row.getString(1)),
+                hasNotified);
     }
 
     /** An expression for a link {@code l}, whose value is for {@link #end}. It is null unless that is due. */

@@ -171,7 +171,9 @@ public record PostgresSide(
     @Override
     public List<Blocker> obstaclesToCutover() {
         String writers = "[]";
+        boolean hasNotified;
         try (Session old = peer.server().background()) {
+            hasNotified = DirectListeners.hasNotified(old, datasetShard.names().template());
             if (old.hasRelation(datasetShard.names().move() + ".port_writers")) {
                 writers = old.texts(datasetShard.names().template().render("move/move_preparing#writers"))
                         .getFirst();
@@ -180,7 +182,9 @@ public record PostgresSide(
         try (Session session = datasetShard.server().background()) {
             Preparing preparing = Preparing.of(
                     session, Installed.require(session, datasetShard.names()).tables(), writers);
-            return Stream.concat(preparing.againstCutover().stream(), DirectListeners.againstCutover(session).stream())
+            return Stream.concat(
+                            preparing.againstCutover().stream(),
+                            DirectListeners.againstCutover(session, hasNotified).stream())
                     .toList();
         }
     }

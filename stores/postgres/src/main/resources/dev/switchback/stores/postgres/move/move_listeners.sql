@@ -8,6 +8,9 @@
  -- The number is that of pg_notify.
  OR EXISTS (SELECT FROM pg_rewrite WHERE oid >= 16384 AND ev_action::text ~ 'NOTIFY|:funcid 3036 '))
 
+-- name: has_notified
+SELECT pg_sequence_last_value(to_regclass(${moveName} || '.has_notified')) IS NOT NULL
+
 -- name: notifies
 SELECT pg_sequence_last_value(${moveName} || '.has_notified') IS NOT NULL OR ${inCode}
 
@@ -37,5 +40,5 @@ WHERE concat(pid, ' ', extract(epoch FROM pg_postmaster_start_time())) = ? AND d
 -- The roles that could listen here, and whose sessions the agents could not end. Only a superuser can end a superuser's.
 SELECT quote_ident(current_user), quote_ident(rolname) FROM pg_roles
 WHERE rolcanlogin AND NOT rolsuper AND NOT pg_has_role(oid, 'USAGE') AND has_database_privilege(oid, current_database(), 'CONNECT')
-  AND NOT pg_has_role('pg_signal_backend', 'USAGE') AND ${inCode}
+  AND NOT pg_has_role('pg_signal_backend', 'USAGE') AND (? OR ${inCode})
 ORDER BY rolname LIMIT 1

@@ -286,11 +286,18 @@ BEGIN
   END IF;
 END $switchback$;
 
--- With the seal of a session whose own SQL notifies. See move_listeners.sql.
+-- Before the commit of a session whose own SQL notifies. The old store notes that for the gate of cutover.
+-- The new one refuses it beside a session that could not be told of its loss. See move_listeners.sql.
 CREATE OR REPLACE FUNCTION ${sql}.note_notifying() RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $switchback$
 BEGIN
   IF pg_current_xact_id_if_assigned() IS NOT NULL AND NOT current_setting('transaction_read_only')::boolean THEN
+    IF (CASE WHEN NOT ${isOld} AND NOT pg_has_role('pg_signal_backend', 'USAGE') THEN EXISTS (
+          SELECT FROM pg_stat_activity JOIN pg_roles r ON r.oid = usesysid
+          WHERE datname = current_database() AND pid <> pg_backend_pid() AND NOT rolsuper AND NOT pg_has_role(r.oid, 'USAGE')) END) THEN
+      RAISE feature_not_supported USING HINT = format('Run in the new store: GRANT pg_signal_backend TO %I.', current_user),
+        MESSAGE = 'switchback: this session notifies, and if its commit were broken off the agents could not end the listeners that had missed that';
+    END IF;
     PERFORM setval(noted, 1) FROM to_regclass(${moveName} || '.has_notified') noted WHERE pg_sequence_last_value(noted) IS NULL;
   END IF;
 END $switchback$;
