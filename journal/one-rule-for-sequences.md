@@ -41,3 +41,6 @@ A wrong guess: that the old store could tell a converted sequence by a value bel
 ## What it cost
 `plan` refuses an undeclared sequence in every reshard and merge. The outside check `api-canary-refuses-drawn-ids` splits a table with a `bigserial` and no declaration, so its `start` is now refused.
 `BlockFitTest.aServerThatDrawsForSeveralLinksRulesOutACanary` asks what it asked.
+
+A table that stays can begin to use a sequence after the plan. It would then draw from the resting copy, so the old store asks again as it closes, and the cutover waits.
+What only the application draws in the old store cannot be seen, and gets those far numbers.

@@ -76,6 +76,19 @@ class HandedSequencesTest {
     }
 
     @Test
+    void cutoverWaitsWhileATableThatStaysHasBegunToDrawToo() throws SQLException {
+        start(MoveRig.ofGroup(INVOICES, "invoice"));
+        rig.old.alter("CREATE TABLE stays (n int DEFAULT nextval('invoice_id_seq'))");
+
+        rig.beginHandoff(false).awaitWaiting("has begun to use the sequence public.invoice_id_seq");
+        assertThat(draw(rig.old)).isEqualTo(2);
+
+        rig.old.alter("DROP TABLE stays");
+        rig.awaitRoutes();
+        assertThat(insert()).isEqualTo(3);
+    }
+
+    @Test
     void aSequenceThatDirectSqlIsUsingChangesHandsWithASmallGap() throws SQLException {
         start(MoveRig.ofGroup(INVOICES));
         try (Connection open = rig.old.connectOwner()) {

@@ -36,6 +36,20 @@ BEGIN
     WHERE seqmax = start - 1 AND value = start AND (seqrelid = ANY (_skipping)) IS NOT TRUE AND (${movesWhole} OR NOT ${mayStay}));
 END $switchback$;
 
+-- As the old store closes for a cutover. Whatever has begun to use a sequence there since the plan would find it at rest, far ahead.
+CREATE FUNCTION ${code}.require_none_shared() RETURNS void LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _name text := (
+    SELECT name FROM unnest(${code}.handed()) name JOIN pg_sequence ON seqrelid = name::regclass
+    WHERE ${code}.draws() AND ${mayStay} LIMIT 1);
+BEGIN
+  IF _name IS NOT NULL THEN
+    RAISE SQLSTATE 'SB409' USING MESSAGE = format(
+      'something that may stay has begun to use the sequence %s, whose values would jump in the old store;'
+      ' give it a sequence of its own, or run rollback --all and start again', _name);
+  END IF;
+END $switchback$;
+
 -- It commits before the sequences are put to rest, since a transaction that fails does not undo setval.
 CREATE FUNCTION ${code}.give_up_sequences(_epoch bigint) RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN

@@ -167,6 +167,7 @@ END $switchback$;
 -- The new store may serve from now on, so its block counts as used even if no record tells of it.
 CREATE FUNCTION ${code}.note_blocks_opened(_link integer) RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
+  PERFORM ${code}.require_none_shared() WHERE ${isOld} AND ${hasSequences} AND NOT ${movesWhole};
   PERFORM ${code}.note_sequences(_link, ARRAY(SELECT CASE WHEN name <> ALL (handed) THEN start END FROM ${code}.blocks(), ${code}.handed() ORDER BY n))
   WHERE ${isOld};
 END $switchback$;

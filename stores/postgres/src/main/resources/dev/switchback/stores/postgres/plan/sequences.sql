@@ -43,7 +43,7 @@ FROM (${drawn}) drawn ORDER BY 1, 2, 3, 4
  OR EXISTS (SELECT FROM pg_depend LEFT JOIN pg_attrdef d ON (d.tableoid, d.oid) = (classid, objid)
             WHERE (refclassid, refobjid) = ('pg_class'::regclass, seqrelid)
               AND (coalesce(pg_partition_root(adrelid), adrelid) = ANY (${tables})) IS NOT TRUE
-              AND (SELECT relnamespace::regnamespace::text !~ '^"?switchback' FROM pg_class WHERE oid = adrelid) IS NOT FALSE)
+              AND (pg_identify_object(classid, objid, 0)).identity !~ '\mswitchback[a-z]*_')
  OR EXISTS (SELECT FROM pg_proc WHERE oid >= 16384 AND pronamespace::regnamespace::text !~ '^"?switchback[a-z]*_'
               AND (strpos(lower(prosrc), (SELECT lower(relname) FROM pg_class WHERE oid = seqrelid)) > 0
                    OR prosrc ~* 'pg_get_serial_sequence' AND prosrc ~* 'nextval')))

@@ -76,11 +76,11 @@ WHERE base = ANY ('{regclass, regclass[], oid, oid[]}'::regtype[]) AND attrelid 
   AND strpos(concat(obj_description(c.oid, 'pg_class'), obj_description(pg_partition_root(c.oid), 'pg_class')), ${stays}) = 0
 
 -- name: hidden_numbers
--- An oid that we cannot read is not asked about, since most are large objects'.
+-- An oid that we cannot read is not asked about, since most are large objects'. A table with no pages holds nothing.
 SELECT DISTINCT coalesce(pg_partition_root(holder), holder)::text AS holder,
        CASE WHEN is_readable THEN 'let that role bypass its row security'
             ELSE format('run GRANT USAGE ON SCHEMA %s TO %I; GRANT SELECT, UPDATE ON %s TO %2$I;', relnamespace::regnamespace, current_user, holder) END AS mend
-FROM (${columns}) c WHERE is_regclass AND (NOT is_readable OR row_security_active(holder)) ORDER BY 1
+FROM (${columns}) c WHERE is_regclass AND (NOT is_readable OR row_security_active(holder)) AND pg_relation_size(holder) > 0 ORDER BY 1
 
 -- name: stored_numbers
 -- Statements that give the rows which hold a relation's number that of its namesake. Tables whose keys may join such columns change
