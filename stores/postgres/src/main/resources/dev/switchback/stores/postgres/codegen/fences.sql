@@ -74,9 +74,7 @@ BEGIN
   IF NOT ${state}.is_at_home('none') THEN
     PERFORM ${code}.make_home(coalesce(_left, ''));
   END IF;
-  IF to_regproc(${codeName} || '.watch_for_loads') IS NOT NULL THEN
-    PERFORM ${code}.watch_for_loads();
-  END IF;
+  PERFORM ${code}.watch_for_loads();
   PERFORM ${code}.turn_gate(true);
 END $switchback$;
 

@@ -16,7 +16,9 @@ public record UntriggeredWrites(Blueprint blueprint) {
     private record Sides(boolean inOld, boolean inNew) {}
 
     public String table() {
-        return blueprint.template().render("codegen/capture/bypasses#table");
+        SqlTemplate template = blueprint.template();
+        return template.render("codegen/capture/bypasses#table")
+                + (blueprint.move() == null ? "\n" + template.render("codegen/capture/bypasses#outside_a_move") : "");
     }
 
     /** Only for two layouts in one database. */

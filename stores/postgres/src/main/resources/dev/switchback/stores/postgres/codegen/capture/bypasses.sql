@@ -13,10 +13,12 @@ BEGIN
   FROM ${state}.trigger_marks JOIN pg_inherits ON pg_partition_root(inhrelid) = to_regclass(relation)
   JOIN pg_trigger g ON g.tgrelid = inhrelid AND g.tgname IN ('switchback_insert', 'switchback_update', 'switchback_delete') ORDER BY 1
   ON CONFLICT DO NOTHING;
-  IF to_regproc(${codeName} || '.watch_for_loads') IS NOT NULL THEN
-    PERFORM ${code}.watch_for_loads();
-  END IF;
+  PERFORM ${code}.watch_for_loads();
 END $switchback$;
+
+-- name: outside_a_move
+-- No landing asks here. move_loads.sql has a move's.
+CREATE FUNCTION ${code}.watch_for_loads() RETURNS void LANGUAGE plpgsql AS $switchback$ BEGIN END $switchback$;
 
 -- name: functions
 -- Once both layouts take writes, mirroring one would replace what was loaded into the other. So such a record waits for the repair.
