@@ -66,6 +66,12 @@ class DumpTest {
                 "CREATE TABLE jobs (id integer PRIMARY KEY)", Json.MAPPER.readTree("{\"jobs\": [\"id\"]}"))) {
             // No agent sees a database while it is restored, and its looks would deadlock with these locks.
             rig.stopAgent();
+            // A look that it had sent goes on in the server.
+            while (!rig.old.texts("""
+                    SELECT pid FROM pg_stat_activity
+                    WHERE datname = current_database() AND application_name = 'switchback' AND state <> 'idle'""").isEmpty()) {
+                Thread.sleep(10);
+            }
             rig.old.alterAsSuperuser("""
                     DO $$ BEGIN EXECUTE (SELECT string_agg(statement, ';') FROM (
                       SELECT format('ALTER DATABASE %I OWNER TO clerk', current_database())
