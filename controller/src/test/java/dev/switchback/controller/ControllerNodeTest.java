@@ -170,6 +170,24 @@ class ControllerNodeTest {
     }
 
     @Test
+    void butItIsOnlyPutOffWhileALiveOneHasYetToLook() {
+        try (ObedientAgent agent = new ObedientAgent("agent-0", trio)) {
+            adopt();
+            run(START);
+            reach(Phase.VERIFIED);
+            agent.looking = false;
+            CommandRequest cutover = new CommandRequest("put off", "ann", true, new Command.Cutover("split", 100));
+
+            eventually(
+                    () -> problem(() -> client.post(CommandRequest.PATH, cutover, CommandReply.class, PATIENCE)),
+                    answer -> answer != null && answer.code().equals("silent") && answer.status() == 503);
+
+            agent.looking = true;
+            assertThat(send(cutover).changed()).isTrue();
+        }
+    }
+
+    @Test
     void anAgentCanTellARepeatOfACommandFromAnotherWhicheverControllerAsks() {
         try (ObedientAgent agent = new ObedientAgent("agent-0", trio)) {
             adopt();

@@ -42,6 +42,7 @@ final class ObedientAgent implements AutoCloseable {
 
     final AtomicInteger inspections = new AtomicInteger();
     final List<String> commandsRehearsed = new CopyOnWriteArrayList<>();
+    volatile boolean looking = true;
     volatile List<Blocker> faults = List.of();
     volatile List<Blocker> planBlockers = List.of();
 
@@ -105,7 +106,7 @@ final class ObedientAgent implements AutoCloseable {
 
     private AgentReport report() {
         List<ShardReport> reports = new ArrayList<>();
-        for (DatasetOrders dataset : orders.datasets()) {
+        for (DatasetOrders dataset : looking ? orders.datasets() : List.<DatasetOrders>of()) {
             for (int number = 0; number < SHARDS; number++) {
                 ShardOrders shard = dataset.shards().get(number);
                 if (dataset.migration() != null && dataset.migration().move() != null) {

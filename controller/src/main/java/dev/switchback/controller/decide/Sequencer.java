@@ -125,6 +125,10 @@ public final class Sequencer {
             inbox.awaitPassing(() -> Gates.require(Outages.against(command, replica.state(), inbox)));
             return looked;
         } catch (ProblemException lasting) {
+            if (Outages.awaitOnlyALiveAgent(lasting.problem().blockers(), replica.state())) {
+                // One that has just started can take longer over its first look than a client waits for a reply.
+                throw new ProblemException(503, "silent", lasting.problem().detail());
+            }
             return new Input.OperateUnseen(operate, List.of(), lasting.problem().blockers());
         }
     }

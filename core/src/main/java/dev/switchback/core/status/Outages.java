@@ -3,6 +3,7 @@ package dev.switchback.core.status;
 import dev.switchback.core.gates.Subject;
 import dev.switchback.core.migration.Work;
 import dev.switchback.core.query.Progress;
+import dev.switchback.core.state.Agent;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.operator.Command;
@@ -34,6 +35,12 @@ public final class Outages {
                         .or(() -> state.search().migrating(name).map(index -> Subject.of(state, index))))
                 .map(subject -> among(new Work(subject, progress).delays(), state))
                 .orElse(List.of());
+    }
+
+    /** Whether these will pass unaided, once an agent that is running has looked at the shards. */
+    public static boolean awaitOnlyALiveAgent(List<Blocker> outages, State state) {
+        return outages.stream().allMatch(outage -> outage.code().equals("silent"))
+                && state.agents().values().stream().anyMatch(Agent::live);
     }
 
     /** Those of the delays under which a shard's last facts may no longer hold. */
