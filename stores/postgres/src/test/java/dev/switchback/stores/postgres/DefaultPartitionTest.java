@@ -46,24 +46,38 @@ class DefaultPartitionTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "ALTER TABLE marks ADD FOREIGN KEY (id) REFERENCES logs ON DELETE CASCADE",
-                "CREATE FUNCTION tidy() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN DELETE FROM marks; RETURN NULL; END';"
-                        + " CREATE TRIGGER tidy AFTER DELETE ON rest FOR EACH ROW EXECUTE FUNCTION tidy()"
-            })
-    void butNotAtTheCostOfAnotherTablesRows(String tie) throws SQLException {
+    @Test
+    void butNotAtTheCostOfAnotherTablesRows() throws SQLException {
         try (MoveRig rig = adopted()) {
-            rig.start(Json.MAPPER.createObjectNode().put("create", "CREATE TABLE marks (id integer);" + tie), 1, null);
-            Database next = rig.fill().next.getFirst();
-            next.alter("INSERT INTO marks VALUES (99)");
-            rig.old.alter(LATE);
-            Rig.served(rig.wrapped("INSERT INTO logs VALUES (11)"));
+            Database next =
+                    withALateRow(rig, "ALTER TABLE marks ADD FOREIGN KEY (id) REFERENCES logs ON DELETE CASCADE");
 
             assertThatThrownBy(rig::amend).hasMessageContaining("cannot be carried");
             assertThat(next.texts("TABLE marks")).containsExactly("99");
         }
+    }
+
+    @Test
+    void norDoesThatSetOffATriggerOfTheNewStoreAlone() throws SQLException {
+        try (MoveRig rig = adopted()) {
+            Database next = withALateRow(rig, """
+                    CREATE FUNCTION tidy() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN DELETE FROM marks; RETURN NULL; END';
+                    CREATE TRIGGER tidy AFTER DELETE ON rest FOR EACH ROW EXECUTE FUNCTION tidy();
+                    COMMENT ON TRIGGER tidy ON rest IS 'switchback: fires from cutover on'""");
+
+            assertThat(rig.amend().faults()).isEmpty();
+            assertThat(next.texts("TABLE marks")).containsExactly("99");
+        }
+    }
+
+    /** Gives the new store, which has a table of its own with this tie to the moving one. */
+    private static Database withALateRow(MoveRig rig, String tie) throws SQLException {
+        rig.start(Json.MAPPER.createObjectNode().put("create", "CREATE TABLE marks (id integer);" + tie), 1, null);
+        Database next = rig.fill().next.getFirst();
+        next.alter("INSERT INTO marks VALUES (99)");
+        rig.old.alter(LATE);
+        Rig.served(rig.wrapped("INSERT INTO logs VALUES (11)"));
+        return next;
     }
 
     @Test
