@@ -261,7 +261,7 @@ class MoveRestoreTest {
         rig.start().fill();
 
         // An earlier release's disk, whose triggers note no write.
-        rig.restore(
+        rig.restoreAccepting(
                 with.writtenAtOnce(NAMES.fill("DROP TABLE ${state}.unfenced; UPDATE ${state}.state SET format = 1")));
 
         assertThat(rig.old.texts(NAMES.fill("SELECT label FROM ${state}.repairs")))
@@ -384,7 +384,7 @@ class MoveRestoreTest {
         rig.readmit().awaitRoutes();
         Rig.served(rig.send(Kind.PATCH, "1", "{\"tries\": 1}"));
 
-        rig.restore(first.writtenAtOnce("UPDATE jobs SET tries = 7 WHERE id < 3"));
+        rig.restoreAccepting(first.writtenAtOnce("UPDATE jobs SET tries = 7 WHERE id < 3"));
 
         assertThat(next.texts(ROWS)).containsExactly("(1,1)", "(2,7)", "(3,0)", "(4,0)");
         assertThat(rig.verify().faultyKeys("displaced_writes")).containsExactly("1");

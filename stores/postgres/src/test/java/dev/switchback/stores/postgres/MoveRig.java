@@ -334,19 +334,39 @@ final class MoveRig implements AutoCloseable {
         repair = MigrationOrders.RepairSource.OLD;
     }
 
-    /** Returns once the link is open again, if need be on an operator's word. A new store that has lost its copy hands its slices back. */
+    /** Returns once the link has opened again unaided. A new store that has lost its copy hands its slices back. */
     MoveRig restore(Database.Backup backup) throws SQLException {
-        backup.restore();
-        Predicate<ShardFacts> isOpen =
-                facts -> facts.routes().stream().allMatch(route -> route.epoch().equals(epoch));
-        Predicate<ShardReport> asks =
-                report -> String.valueOf(report.progress().waiting()).contains("--accept-disks");
-        readmit()
-                .await(report ->
-                        reports.stream().anyMatch(asks) || (report.facts() != null && isOpen.test(report.facts())));
-        if (reports.stream().anyMatch(asks)) {
-            acceptDisks().awaitFacts(isOpen);
+        if (asksAfterRestoring(backup)) {
+            throw new AssertionError("the link waits for an operator: " + reports);
         }
+        return noteAuthority();
+    }
+
+    /** For a disk on which direct SQL has written a record that had a later write: only an operator's word opens the link. */
+    MoveRig restoreAccepting(Database.Backup backup) throws SQLException {
+        if (!asksAfterRestoring(backup)) {
+            throw new AssertionError("the link opened without an operator's word");
+        }
+        acceptDisks().awaitFacts(this::isOpen);
+        return noteAuthority();
+    }
+
+    private boolean asksAfterRestoring(Database.Backup backup) throws SQLException {
+        backup.restore();
+        readmit().await(report -> asksToAcceptDisks() || (report.facts() != null && isOpen(report.facts())));
+        return asksToAcceptDisks();
+    }
+
+    private boolean asksToAcceptDisks() {
+        return reports.stream()
+                .anyMatch(report -> String.valueOf(report.progress().waiting()).contains("--accept-disks"));
+    }
+
+    private boolean isOpen(ShardFacts facts) {
+        return facts.routes().stream().allMatch(route -> route.epoch().equals(epoch));
+    }
+
+    private MoveRig noteAuthority() {
         authority = reports.getFirst().facts().routes().getFirst().authority();
         return this;
     }

@@ -88,6 +88,8 @@ class OldReadersTest {
 
             assertNoDump(rig);
             assertThat(next.rowsOf(next.tables())).isEqualTo(rows);
+            rig.contract();
+            assertThat(next.rowsOf(next.tables())).isEqualTo(rows);
         }
     }
 

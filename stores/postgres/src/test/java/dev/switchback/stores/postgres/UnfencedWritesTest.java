@@ -72,7 +72,7 @@ class UnfencedWritesTest {
                         "UPDATE jobs SET tries = 1 WHERE id = 2; DELETE FROM jobs WHERE id IN (3, 4); INSERT INTO jobs VALUES (9, 1)"));
         rig.sweep();
 
-        rig.restore(backup.writtenAtOnce("""
+        rig.restoreAccepting(backup.writtenAtOnce("""
                 UPDATE jobs SET tries = 2 WHERE id IN (1, 3);
                 UPDATE jobs SET tries = 2 WHERE id = 1;
                 DELETE FROM jobs WHERE id IN (2, 4);
@@ -96,7 +96,7 @@ class UnfencedWritesTest {
         move(false);
         Rig.served(rig.send(Kind.PATCH, "1", "{\"tries\": 1}"));
 
-        rig.restore(backup.writtenAtOnce(NAMES.fill("""
+        rig.restoreAccepting(backup.writtenAtOnce(NAMES.fill("""
                 UPDATE jobs SET tries = 2 WHERE id IN (1, 2);
                 INSERT INTO jobs VALUES (9, 2);
                 UPDATE ${state}.unfenced SET run = run - interval '1 minute'""")));
@@ -130,7 +130,7 @@ class UnfencedWritesTest {
         move(cutOver);
         Rig.served(rig.wrapped("UPDATE jobs SET tries = 1 WHERE id IN (2, 5)"));
 
-        rig.restore(backup.writtenAtOnce("""
+        rig.restoreAccepting(backup.writtenAtOnce("""
                 UPDATE jobs SET tries = 2 WHERE id IN (1, 2, 3);
                 DELETE FROM jobs WHERE id = 4;
                 INSERT INTO jobs VALUES (9, 2)""" + UNNOTED));
@@ -146,7 +146,7 @@ class UnfencedWritesTest {
         rig.old.write("UPDATE jobs SET tries = 1 WHERE id = 2");
         move(cutOver);
 
-        rig.restore(backup.writtenAtOnce("UPDATE jobs SET tries = 2 WHERE id = 2;".repeat(2) + UNNOTED));
+        rig.restoreAccepting(backup.writtenAtOnce("UPDATE jobs SET tries = 2 WHERE id = 2;".repeat(2) + UNNOTED));
 
         assertBoth("(1,0)", cutOver ? "(2,1)" : "(2,2)", "(3,0)", "(4,0)", "(5,0)", "(6,0)");
         assertThat(rig.old.texts(SAVED)).containsExactly(cutOver ? "2:2" : "2:1");
