@@ -1,0 +1,37 @@
+# More tests at once
+
+## The problem
+`bin/test` took 31 to 37 minutes on 32 cores, with five fleets and three lanes. [Seven fleets](time-of-the-tests.md) had been faster, but had failed three runs in a row. The aim was 22 minutes, with no less checked and no retry.
+
+## What we found
+- The store's tests leave 9 MB for each database, 33 GB in all, and wrote up to 580 MB a second. Each new fleet calls `sync` on that same file system, and every commit of a fleet waits for it.
+- Linux shares processors out by session. Each node and each PostgreSQL backend is one, and so is a whole lane with all of its clients. `nice` does nothing across sessions.
+- The pool kept every fleet that it had started, of three shapes, at a quarter of a core each.
+- In 90 s of `ReleasedFleetIT` on four cores, controllers used 73 s, agents 54, PostgreSQL 53, OpenSearch 47 and routers 9. The largest part of the controllers' was the compiler, at 18 s, and no other thread had over 12. So there was no one thing to cut.
+
+## What was changed
+| Change | Why |
+|---|---|
+| Eight fleets and eight of the store's tests at once, in four lanes | The time is the scenarios' and the store's |
+| Fleets' folders in `/dev/shm` | Their syncs no longer wait for the store's tests. They peaked at about 5 GB. |
+| A larger share for each lane's session | Its clients serve many servers |
+| Long classes first, and the rest by their fleet's shape | No long case ends the run alone, and the pool has the right fleet |
+| At most four idle fleets | |
+| No `known-bugs` suite | Its scripts became tests, or went with their bugs |
+
+None was timed by itself, since a run needs the whole machine for half an hour.
+
+## What failed
+- **The least share for the linter, the simulator and the models,** so that they would fill the gaps. On a full machine there are none, and the linter had not ended after 12 minutes. All lanes now have the same.
+- `time (suite) >log` put the times in the log, since Bash prints them inside a subshell's redirection.
+
+## What was not done
+- **Pinning each fleet to cores.** A fleet's start takes 26 s of processor time in a burst, and it then idles, so three cores each would leave most of them unused. This is reasoning, and was not measured.
+- **`status` by a linearizable read.** Ratis's gave stale values from a cut-off leader in 7 of 8 earlier trials, and the promise is that steps are linearizable. It would need a leader's check of our own.
+- **Pooling the other shapes.** Their scenarios change a store's address or run side by side, so few would be used twice.
+- **The store's databases in memory.** With the fleets and the models that needs about 95 GB. Dropping each database after its test would help, but forces a checkpoint and a barrier on a server that other tests hold up on purpose.
+
+## Runs
+| Beside it | Load average | Result |
+|---|---|---|
+| Seven other builds and their fleets, on about 12 cores | 150 to 310 | Over 35 minutes. It found seven real faults of that day's changes, and one race in a test. |
