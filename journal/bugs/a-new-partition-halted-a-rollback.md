@@ -15,8 +15,9 @@ A look agrees to harmless changes unasked, but only while no other change is uns
 Within one store the survey passes over all that came with a new partition. The layouts need not be partitioned alike, and its rows go by our triggers.
 
 ## Test
-`WindowChangesTest` draws an order and a choice from 18 ordinary deploys, with or without a look after each, for a widened and a partitioned table. It compares rows and definitions after the rollback and after the next cutover.
+`OrdinaryDeploysTest` draws an order and a choice from 18 ordinary deploys, with or without a look after each, for a widened and a partitioned table. It compares rows and definitions after the rollback and after the next cutover.
 It failed without the fix. Eight seeds of each found no second cause; three run in CI.
 
 ## What failed on the way
 The test first dropped a partition that a foreign key refers to, which PostgreSQL itself refuses.
+It was also first saved under the name of an existing class, whose five tests it so deleted. A review of every removed assertion found that, and they are back.

@@ -118,6 +118,7 @@ class OpenApiIT extends SearchScenario {
         call("listMisfits", 200, "");
         send(404, new Command.Amend("no-such-migration", split));
         send(404, new Command.LeaveOldStore("no-such-migration"));
+        send(404, new Command.AcceptDisks("no-such-migration"));
 
         send(
                 200,
@@ -131,6 +132,7 @@ class OpenApiIT extends SearchScenario {
     }
 
     private void callAboutTokensAndFreezes() {
+        send(200, new Command.RevokeCertificate("ab".repeat(32)), true);
         send(200, new Command.AddToken("ana", List.of(Role.VIEWER), Token.hashOf(Token.newSecret())));
         send(200, new Command.RotateToken("ana", Token.hashOf(Token.newSecret()), Duration.ofHours(1)));
         call("listTokens", 200, "");

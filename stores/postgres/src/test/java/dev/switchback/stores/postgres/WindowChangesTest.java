@@ -1,102 +1,124 @@
 package dev.switchback.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Json;
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.stores.postgres.sql.Sql;
 import java.sql.SQLException;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.Random;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.Arguments;
-import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Two weeks of ordinary deploys, in any order and combination, bar neither the way back nor the way forth. */
+/** An application's own migrations, while a table and the one that replaces it are both written. */
 class WindowChangesTest {
-    private static final String WIDEN = "ALTER TABLE orders ALTER id TYPE bigint";
-    private static final String PARTITION = "ALTER TABLE orders PARTITION BY RANGE (id) EVERY 10";
-    private static final int SEEDS = Integer.getInteger("window.seeds", 3);
+    private static final String WIDEN = "ALTER TABLE people ALTER id TYPE bigint";
+    private static final String PARTITION = "ALTER TABLE people PARTITION BY HASH (id) PARTITIONS 2";
 
-    private static final List<String> DEPLOYS = List.of(
-            "ALTER TABLE orders ADD colour text; UPDATE orders SET colour = 'red' WHERE id = 1",
-            "ALTER TABLE orders ADD urgent boolean NOT NULL DEFAULT false; CREATE INDEX by_urgency ON orders (id) WHERE urgent",
-            "CREATE TYPE size AS ENUM ('small'); ALTER TABLE orders ADD size size DEFAULT 'small'",
-            "ALTER TYPE status ADD VALUE 'void'",
-            "CREATE INDEX by_total ON orders (total)",
-            "DROP INDEX by_status",
-            "ALTER TABLE orders ADD CONSTRAINT positive CHECK (total > 0)",
-            "ALTER TABLE orders ALTER total SET DEFAULT 2, ALTER total SET NOT NULL",
-            "CREATE FUNCTION blank() RETURNS text RETURN ''; ALTER TABLE orders ALTER note SET DEFAULT blank()",
-            "ALTER TABLE orders ALTER note SET STATISTICS 200; COMMENT ON TABLE orders IS 'sales'",
-            "GRANT SELECT ON orders TO clerk",
-            "CREATE VIEW paid AS SELECT status, total FROM orders WHERE status = 'paid'",
-            "CREATE TABLE refunds (sale bigint REFERENCES orders); INSERT INTO refunds VALUES (1)",
-            """
-            CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
-            CREATE TRIGGER pass BEFORE UPDATE ON orders FOR EACH ROW EXECUTE FUNCTION pass()""");
-
-    private static final List<String> OF_PARTITIONS = List.of(
-            "CREATE TABLE orders_5000 PARTITION OF orders FOR VALUES FROM (5000) TO (5010); INSERT INTO orders (id, status) VALUES (5000, 'new')",
-            """
-            CREATE TABLE orders_6000 (LIKE orders INCLUDING ALL) WITH (fillfactor = 90); GRANT SELECT ON orders_6000 TO clerk;
-            INSERT INTO orders_6000 (id, status) VALUES (6000, 'new'); CREATE INDEX ON orders_6000 (note);
-            ALTER TABLE orders ATTACH PARTITION orders_6000 FOR VALUES FROM (6000) TO (6010)""",
-            "ALTER TABLE orders DETACH PARTITION orders_10; DROP TABLE orders_10",
-            "ALTER TABLE orders DETACH PARTITION orders_20");
-
-    private static final String DESCRIPTION = """
-            SELECT o::text FROM orders o
-            UNION ALL SELECT conname || pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 'orders'::regclass AND contype <> 'n'
-            UNION ALL SELECT replace(pg_get_indexdef(indexrelid), ' ONLY', '') FROM pg_index WHERE indrelid = 'orders'::regclass
-            UNION ALL SELECT pg_get_triggerdef(oid) FROM pg_trigger WHERE tgrelid = 'orders'::regclass AND tgname = 'pass'
-            UNION ALL SELECT concat_ws(' ', relacl, obj_description(oid, 'pg_class')) FROM pg_class WHERE oid = 'orders'::regclass
-            UNION ALL SELECT concat_ws(' ', attname, attnotnull, attstattarget, pg_get_expr(adbin, adrelid))
-            FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
-            WHERE attrelid = 'orders'::regclass AND attnum > 0 ORDER BY 1""";
-
-    static Stream<Arguments> windows() {
-        return Stream.of(WIDEN, PARTITION)
-                .flatMap(change -> IntStream.range(0, SEEDS).mapToObj(seed -> Arguments.of(change, seed)));
+    private static Rig verified(String alter) throws SQLException {
+        Rig rig = new Rig("""
+                CREATE TABLE people (id int PRIMARY KEY, name varchar(5), age int);
+                INSERT INTO people VALUES (1, 'Ana', 30), (2, 'Bo', 40)""", Json.MAPPER.readTree("{\"people\": [\"id\"]}")).adopt();
+        return rig.expand(rig.draft(alter)).copy().verify();
     }
 
-    /** Seed 0 takes every deploy in the order of the lists, and each other one draws some. */
-    @ParameterizedTest
-    @MethodSource("windows")
-    void theOldTableGetsThemAllAndTheNewOneKeepsThem(String change, int seed) throws SQLException {
-        Random random = new Random(seed);
-        List<String> deploys = new ArrayList<>(DEPLOYS);
-        if (change.equals(PARTITION)) {
-            deploys.addAll(OF_PARTITIONS);
-        }
-        if (seed > 0) {
-            Collections.shuffle(deploys, random);
-            deploys = deploys.subList(0, random.nextInt(2, deploys.size()));
-        }
-        try (Rig rig = new Rig("""
-                CREATE TYPE status AS ENUM ('new', 'paid');
-                CREATE TABLE orders (id integer PRIMARY KEY, status status NOT NULL, total integer DEFAULT 1, note text);
-                CREATE INDEX by_status ON orders (status);
-                INSERT INTO orders VALUES (1, 'new', 10), (11, 'new', 20), (21, 'paid', 30)""", Json.MAPPER.readTree("{\"orders\": [\"id\"]}")).adopt()) {
-            rig.migrate(rig.draft(change));
-            for (String deploy : deploys) {
-                rig.database.alter(deploy);
-                if (random.nextBoolean()) {
-                    rig.look();
-                }
-            }
-            List<String> deployed = rig.database.texts(DESCRIPTION);
+    private static List<String> tablesWith(Rig rig, String index) throws SQLException {
+        return rig.database.texts("SELECT indrelid::regclass::text FROM pg_index JOIN pg_class c ON c.oid = indexrelid"
+                + " WHERE indisvalid AND relname = " + Sql.literal(index));
+    }
 
-            assertThat(rig.rollBack().database.texts(DESCRIPTION))
-                    .as("after %s", deploys)
-                    .isEqualTo(deployed);
-            assertThat(rig.database.texts("SELECT DISTINCT concat(tableoid::regclass, ' ', pg_typeof(id)) FROM orders"))
-                    .containsExactly("orders integer");
-            assertThat(rig.verify().cutOver().database.texts(DESCRIPTION))
-                    .as("after %s", deploys)
-                    .isEqualTo(deployed);
+    @ParameterizedTest
+    @CsvSource({WIDEN + ", false", WIDEN + ", true", PARTITION + ", false", PARTITION + ", true"})
+    void oneAmendGivesBothTablesANewColumnAndItsRules(String alter, boolean cutOver) throws SQLException {
+        try (Rig rig = cutOver ? verified(alter).cutOver() : verified(alter)) {
+            rig.database.alter("""
+                    ALTER TABLE people ADD nick text; UPDATE people SET nick = name;
+                    ALTER TABLE people ALTER nick SET NOT NULL, ADD CONSTRAINT adult CHECK (age > 17);
+                    CREATE INDEX "By nick" ON people (lower(nick)) WHERE age > 0;
+                    CREATE UNIQUE INDEX once ON people (name, id)""");
+            rig.amend().verify();
+
+            assertThat(tablesWith(rig, "By nick")).hasSize(2);
+            assertThat(tablesWith(rig, "once")).hasSize(2);
+            for (Runnable step : List.<Runnable>of(
+                    rig::cutOver, rig::rollBack, () -> rig.cutOver().verify().contract())) {
+                step.run();
+                assertThatThrownBy(() -> rig.database.write("UPDATE people SET age = 3"))
+                        .hasMessageContaining("adult");
+                assertThatThrownBy(() -> rig.database.write("UPDATE people SET nick = NULL"))
+                        .hasMessageContaining("not-null");
+            }
+        }
+    }
+
+    @Test
+    void anIndexThatTheNewTableCannotHaveStopsNoAmendment() throws SQLException {
+        try (Rig rig = verified(PARTITION)) {
+            rig.database.alter("CREATE UNIQUE INDEX once ON people (name); ALTER TABLE people ADD nick text");
+
+            assertThat(rig.amend().get("1").record()).contains("nick");
+            assertThat(tablesWith(rig, "once")).containsExactly("people");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({WIDEN + ", false", WIDEN + ", true", PARTITION + ", true"})
+    void amendWidensAColumnInBothTables(String alter, boolean cutOver) throws SQLException {
+        try (Rig rig = cutOver ? verified(alter).cutOver() : verified(alter)) {
+            rig.database.alter("ALTER TABLE people ADD nick text; UPDATE people SET nick = 'kept'");
+            rig.inspectAmendment(
+                            "BEGIN; -- Alter field\nALTER TABLE \"people\" ALTER COLUMN \"name\" TYPE varchar(12); COMMIT;")
+                    .refit();
+            rig.database.write("UPDATE people SET name = 'Anastasia' WHERE id = 1");
+            rig.patch("2", "{\"name\": \"Bonaventure\"}");
+            rig.inspectAmendment("alter table people alter name type text")
+                    .refit()
+                    .verify();
+
+            for (Runnable step : List.<Runnable>of(
+                    rig::cutOver, rig::rollBack, () -> rig.cutOver().verify().contract())) {
+                step.run();
+                assertThat(rig.database.texts("SELECT concat_ws(' ', name, pg_typeof(name), nick) FROM people"))
+                        .containsExactlyInAnyOrder("Anastasia text kept", "Bonaventure text kept");
+            }
+        }
+    }
+
+    @Test
+    void anyOtherChangeOfTypeMustWait() throws SQLException {
+        try (Rig rig = verified(WIDEN)) {
+            rig.database.alter("CREATE VIEW names AS SELECT name FROM people");
+            Map.of(
+                            "ALTER name TYPE varchar(4)", "after contract",
+                            "ALTER age TYPE bigint", "after contract",
+                            "ALTER name TYPE text USING upper(name)", "no conversion",
+                            "ALTER name TYPE text CHECK (true)", "the type text CHECK",
+                            "DROP age", "takes only",
+                            "ALTER name TYPE text", "view names")
+                    .forEach((action, cause) -> assertThatThrownBy(
+                                    () -> rig.inspectAmendment("ALTER TABLE people " + action))
+                            .isInstanceOf(ProblemException.class)
+                            .hasMessageContaining(cause));
+            for (String action : List.of("ALTER age TYPE bigint", "DROP age")) {
+                assertThatThrownBy(() -> rig.database.alter("ALTER TABLE people " + action))
+                        .hasMessageContainingAll("reshape", "wait");
+            }
+        }
+    }
+
+    @Test
+    void aRollbackTakesAnIndexAndARequiredColumnAlongUnasked() throws SQLException {
+        try (Rig rig = verified(WIDEN).cutOver()) {
+            rig.database.alter("""
+                    ALTER TABLE people ADD nick text DEFAULT 'none' NOT NULL; ALTER TABLE people ALTER nick DROP DEFAULT;
+                    CREATE INDEX by_nick ON people (nick)""");
+
+            assertThat(tablesWith(rig.rollBack(), "by_nick")).hasSize(2);
+            assertThat(rig.database.texts("SELECT DISTINCT pg_typeof(id) || nick FROM people"))
+                    .containsExactly("integernone");
         }
     }
 }
