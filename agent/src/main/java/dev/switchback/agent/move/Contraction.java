@@ -100,7 +100,7 @@ record Contraction(Ends own, DatasetOrders dataset, LockAttempt attempt) {
         List<Epoch> everySlice = Collections.nCopies(orders.routes().size(), orders.epoch());
         // Once the old store has passed the epoch, it vouches for no read and serves no list.
         LinkSteps.requireAt(link.old().fences().close(everySlice, attempt), everySlice);
-        link.old().side().shutOutReaders();
+        link.old().side().shutOutIndexes();
         held.fences().contract(orders.epoch(), attempt);
     }
 

@@ -241,7 +241,7 @@ final class LinkSteps {
         if (contracting) {
             next.fences().takeOverRules(locks);
             new Contraction(ends, dataset, attempt).withdrawTables(false);
-            old.side().shutOutReaders();
+            old.side().shutOutIndexes();
         }
         if (isEmpty(owedTo(next, ofNew)) != isEmpty(owedTo(old, ofOld))) {
             passSequences(isEmpty(owedTo(next, ofNew)) ? next : old, epoch);

@@ -180,16 +180,13 @@ record MemorySide(MemoryServer server, int shardIndex, int number, boolean isOld
     }
 
     @Override
-    public void shutOutReaders() {}
+    public void shutOutIndexes() {}
 
     @Override
     public void outlastReaders(LockAttempt attempt) {}
 
     @Override
     public void withdrawTables(LockAttempt attempt) {}
-
-    @Override
-    public void restoreTables(LockAttempt attempt) {}
 
     @Override
     public Basis basis() {

@@ -91,17 +91,14 @@ public interface Side {
     /** Before it serves in the other store's place: the SQL port is to show each type by the number that it has been shown by there. */
     void takeTypeNumbers();
 
-    /** In the old store: has plain SQL's reads of the tables fail from now on. It waits for none. */
-    void shutOutReaders();
+    /** In the old store: it feeds no search index from now on. */
+    void shutOutIndexes();
 
-    /** The same, but only once no transaction is reading them. */
+    /** Has plain SQL's reads of the tables fail, once no transaction is reading them. It fails if they could not be withdrawn. */
     void outlastReaders(LockAttempt attempt);
 
     /** After that, and once nothing more is to land: takes the tables' names away, which stops even a superuser's dump. */
     void withdrawTables(LockAttempt attempt);
-
-    /** Gives them back, if they were taken, until {@link #shutOutReaders}. */
-    void restoreTables(LockAttempt attempt);
 
     /** What a verdict rests on in one store. */
     record Basis(String fingerprint) {}

@@ -352,6 +352,29 @@ class AddedValuesTest {
     }
 
     @Test
+    void aDiskFromBeforeAColumnWasMadeAgainWaitsWhileAmendHasYetToCarryIt() throws SQLException {
+        String again = "ALTER TABLE boxes DROP colour, ADD colour text";
+        try (MoveRig rig = moving()) {
+            rig.old.alter("ALTER TABLE boxes ADD colour text");
+            Rig.served(rig.wrapped("UPDATE boxes SET colour = 'red'"));
+            Database.Backup backup = rig.backUp(rig.old);
+            rig.old.alter(again);
+            Rig.served(rig.wrapped("UPDATE boxes SET colour = 'blue' WHERE id = 2"));
+            rig.inspectAmendment().stopAgent();
+            rig.refit(false);
+            rig.refit(true);
+            backup.restore();
+
+            rig.startAgent().readmit().awaitWaitingOf(0, "public.boxes.colour was dropped and added again");
+            rig.old.alter(again);
+
+            assertThat(rig.awaitRoutes().verify().faults()).isEmpty();
+            assertThat(rig.old.texts(ROWS)).contains("(1,0,)", "(2,0,blue)");
+            assertThat(rig.next.getFirst().texts(ROWS)).isEqualTo(rig.old.texts(ROWS));
+        }
+    }
+
+    @Test
     void norAtARestoreWhileThoseOfAnotherColumnComeBack() throws SQLException {
         try (MoveRig rig = moving()) {
             rig.old.alter("ALTER TABLE boxes ADD colour text, ADD shade text");

@@ -8,14 +8,12 @@ import dev.switchback.stores.postgres.shard.DatasetShard.LockMode;
 import dev.switchback.stores.postgres.shard.FeedFormat;
 import dev.switchback.stores.postgres.sql.Sql;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
-import org.jspecify.annotations.Nullable;
 
 /** Plain SQL's reads of a move's old tables, which no fence stops, and which are stale once the new store serves alone. */
 record OldReaders(DatasetShard datasetShard) {
 
-    /** A transaction that holds a table would not notice, so it waits for those: with no {@code given} attempt, only briefly. */
-    void shutOut(LayoutId move, @Nullable LockAttempt given) {
-        LockAttempt attempt = given == null ? WithdrawnTables.BRIEFLY : given;
+    /** A transaction that holds a table would not notice, so it waits for those. */
+    void shutOut(LayoutId move, LockAttempt attempt) {
         SqlTemplate template = datasetShard
                 .names()
                 .template()

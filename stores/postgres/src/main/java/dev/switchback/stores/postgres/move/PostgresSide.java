@@ -251,10 +251,8 @@ public record PostgresSide(
     }
 
     @Override
-    public void shutOutReaders() {
+    public void shutOutIndexes() {
         new OldReaders(datasetShard).shutOutIndexes();
-        new OldReaders(datasetShard).shutOut(move.layout().id(), null);
-        new WithdrawnTables(datasetShard).withdrawUnlessRead(move);
     }
 
     @Override
@@ -263,12 +261,8 @@ public record PostgresSide(
     }
 
     @Override
-    public void restoreTables(LockAttempt attempt) {
-        new WithdrawnTables(datasetShard).restore(attempt);
-    }
-
-    @Override
     public void outlastReaders(LockAttempt attempt) {
+        new WithdrawnTables(datasetShard).requireNoObstacle(move);
         new OldReaders(datasetShard).shutOut(move.layout().id(), attempt);
     }
 
@@ -319,12 +313,18 @@ public record PostgresSide(
 
     @Override
     public void prepareRefit(DatasetOrders orders, LockAttempt attempt) {
-        restoreTables(attempt);
+        if (isWithdrawn()) {
+            return;
+        }
+        new RemadeColumns(datasetShard, peer(), link).requireNone(asOrdered(orders).amendment());
         refitFor(orders).prepare(attempt);
     }
 
     @Override
     public void refit(DatasetOrders orders, LockAttempt attempt) {
+        if (isWithdrawn()) {
+            return;
+        }
         refitFor(orders).run(attempt, swapping -> {
             if (!move.isOld()) {
                 new LateKeys(datasetShard).announceOrderOf(peer, swapping);
@@ -341,6 +341,11 @@ public record PostgresSide(
         if (isDue) {
             refit(orders, attempt);
         }
+    }
+
+    /** Such tables are only read until their drop, so their functions may stay as they are. */
+    private boolean isWithdrawn() {
+        return move.isOld() && !new WithdrawnTables(datasetShard).names().isEmpty();
     }
 
     private Regeneration refitFor(DatasetOrders orders) {

@@ -1,23 +1,21 @@
 package dev.switchback.stores.postgres.move;
 
-import dev.switchback.protocol.Blocker;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.postgres.catalog.DumpAndPublicationRights;
+import dev.switchback.stores.postgres.sql.Refusals;
+import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.protocol.Blocker;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.shard.DatasetShard;
 import dev.switchback.stores.postgres.shard.DatasetShard.LockMode;
-import dev.switchback.stores.postgres.sql.Refusals;
-import dev.switchback.stores.postgres.sql.Sql;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
 /** A move's old tables between their last write and their drop, when views have their names. Runs move_withdrawn.sql. */
 record WithdrawnTables(DatasetShard datasetShard) {
     private static final String QUERIES = "move/move_withdrawn#";
-    static final LockAttempt BRIEFLY = new LockAttempt(0, Duration.ofMillis(200));
 
     void withdraw(Move move, LockAttempt attempt) {
         String isDue = template().with("layout", move.layout().id()).render(QUERIES + "is_due");
@@ -34,12 +32,15 @@ record WithdrawnTables(DatasetShard datasetShard) {
                 }));
     }
 
-    /** Fails while they are being read. */
-    void withdrawUnlessRead(Move move) {
-        withdraw(move, BRIEFLY);
+    /** Names what an operator must do first, for which the tables need their names. */
+    void requireNoObstacle(Move move) {
+        datasetShard.installed().filter(_ -> names().isEmpty()).ifPresent(installed -> {
+            try (Session session = datasetShard.server().brief()) {
+                requireNoObstacle(session, move, installed.tables());
+            }
+        });
     }
 
-    /** Names what an operator must do first, for which the tables need their names. */
     private void requireNoObstacle(Session session, Move move, List<String> tables) {
         List<Blocker> obstacles = new ArrayList<>(session.query(
                 template().render(QUERIES + "lacking_rights"),
@@ -72,9 +73,7 @@ record WithdrawnTables(DatasetShard datasetShard) {
         SqlTemplate template = template().with("closed", datasetShard.names().closed());
         String restoring = template.with(
                         "standIns",
-                        template.with(
-                                        "moveName",
-                                        Sql.literal(datasetShard.names().closed()))
+                        template.with("moveName", Sql.literal(datasetShard.names().closed()))
                                 .render(QUERIES + "stand_ins"))
                 .render(QUERIES + "restore");
         return withdrawing()
@@ -85,18 +84,6 @@ record WithdrawnTables(DatasetShard datasetShard) {
     List<String> names() {
         try (Session session = datasetShard.server().brief()) {
             return session.texts(template().render(QUERIES + "names"));
-        }
-    }
-
-    void restore(LockAttempt attempt) {
-        List<String> tables = names();
-        if (!tables.isEmpty()) {
-            datasetShard.step(
-                    tables,
-                    LockMode.EVERYONE,
-                    session -> session.begin("")
-                            .commit(datasetShard.lockExisting(session, tables, LockMode.EVERYONE, attempt)
-                                    + restoring()));
         }
     }
 
