@@ -34,6 +34,10 @@ Guarding it unasked would silently leave the table that it fills without all ear
 `plan` warned of a rule that a reshard weakens, unless a sequence fed it, and `approve` named only foreign keys. Now one query describes the rules that two records could break, and both compare the old layout's with the new one's by what they compare.
 A rule on a renamed column is therefore named though the new table may have its equal. We took that over silence.
 
+## An extension's rows (X3)
+They were compared until cutover and at a readmit, but a direct write or a `nextval` in the window was then left behind by either way out. A rollback now makes cutover's whole comparison, and contract the part of it that is data.
+Nothing tells which store changed, so a write that only the new store has also holds contract until it is copied or declared. Carrying them stays out of reach, since our role seldom may write those tables.
+
 ## What was deleted
 `Takeover`, `LowBlocks`, `DefaultGrants`, the flag `surveyed`, two gates for 0.5's agents, and `move_freed.sql`, which nothing had rendered since 0.5.
 What stays is what opens earlier data: looks, readmits and a detach still run under earlier functions. So does the store's entry for 0.4's wrapper, which the store tests' rig writes through.

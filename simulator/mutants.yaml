@@ -265,8 +265,8 @@
 - name: slot-left
   rule: A holder with no decision leaves its slot
   file: agent/move/RoutedHolder.java
-  text: 'case Verdict.Unknown(String why) -> throw unknown('
-  replacement: 'case Verdict.Unknown(String why) -> end(transaction::rollBack, '
+  text: 'transaction.leaveInDoubt();'
+  replacement: 'transaction.rollBack();'
   test: agent RoutedHolderTest#withNoDecisionItLeavesTheSlotToTheResolver
 - name: roll-forward
   rule: A lost commit that has landed is rolled forward

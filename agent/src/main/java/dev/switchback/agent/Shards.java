@@ -12,6 +12,7 @@ import dev.switchback.agent.throttle.WriteLatency;
 import dev.switchback.agent.traffic.Admission;
 import dev.switchback.agent.traffic.Serving;
 import dev.switchback.agent.traffic.Traffic;
+import dev.switchback.agent.worker.LookBudget;
 import dev.switchback.agent.worker.Loops;
 import dev.switchback.agent.worker.ShadowReads;
 import dev.switchback.agent.worker.ShardOrLink;
@@ -100,6 +101,7 @@ final class Shards implements AutoCloseable {
     private final StoreDriver driver;
     private final MeterRegistry metrics;
     private final Signal news;
+    private final LookBudget lookBudget = new LookBudget(System::nanoTime);
     private final Predicate<DatasetOrders> stillAdopting;
     private final ServedIndexes indexes;
     private final ExecutorService threads = Executors.newCachedThreadPool(
@@ -330,6 +332,7 @@ final class Shards implements AutoCloseable {
                                         store.shared().latency(),
                                         store.shared().shadowReads(),
                                         orders -> driver.watch(orders, id.shard()),
+                                        lookBudget,
                                         news))
                         .obey(dataset);
             }

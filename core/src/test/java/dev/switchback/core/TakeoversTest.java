@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchback.core.cluster.Takeovers;
 import dev.switchback.core.decision.Input;
 import dev.switchback.core.query.Progress;
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.orders.ShardOrders;
 import dev.switchback.protocol.orders.ShardProgress;
 import dev.switchback.protocol.orders.Trial;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -51,6 +53,18 @@ class TakeoversTest {
         assertThat(Takeovers.wanted(scenario.state, scenario.progress())).containsOnlyKeys("a", "b");
         assertThat(agentOnceReachedBy(Map.of())).isEqualTo("c");
         assertThat(agentOnceReachedBy(Map.of("a", Duration.ZERO))).isEqualTo("a");
+    }
+
+    @Test
+    void nobodyElseTriesALinkThatOnlyAwaitsItsInstall() {
+        Blocker away = Blocker.of(Blocker.MIRROR_UNAVAILABLE, "no answer", "");
+        for (Blocker waiting : Arrays.asList(null, away)) {
+            ShardProgress figures = new ShardProgress(0, 0, 0, 0, 0, null, waiting);
+            scenario.heard.put(
+                    0, new Progress.Heard(scenario.orders().shapedAt(), figures, true, Progress.Reach.OLD_ONLY, LONG));
+
+            assertThat(Takeovers.wanted(scenario.state, scenario.progress())).hasSize(waiting == null ? 0 : 3);
+        }
     }
 
     /** A link gives no look until it is installed, however well its agent reaches it. */

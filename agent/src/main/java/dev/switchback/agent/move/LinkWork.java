@@ -64,6 +64,7 @@ public final class LinkWork implements ShardOrLink {
     private final boolean detached;
     private final DetachedStore detachedStore;
     private final IntFunction<Fences> oldFencesOfLink;
+    private final IntFunction<String> oldShardOfLink;
     private volatile boolean sequencesGathered;
     private final OutboxDedupe dedupe = new OutboxDedupe();
 
@@ -78,6 +79,8 @@ public final class LinkWork implements ShardOrLink {
         this.obstaclesToIndexes = obstaclesToIndexes;
         this.requireIndexesFollowed = requireIndexesFollowed;
         this.oldFencesOfLink = oldFencesOfLink;
+        this.oldShardOfLink =
+                link -> orders.store().shardName(orders.slicing().link(link).from());
         this.name = orders.name() + "@" + ends.old().name() + "→" + ends.next().name();
         this.ends = ends;
         this.misfits =
@@ -193,7 +196,7 @@ public final class LinkWork implements ShardOrLink {
             Optional<Look> look = vitals.lookAtNew(
                             ofOld != null && ofOld.suspended(),
                             () -> ends.next().side().look(orders, old.fingerprint()))
-                    .flatMap(next -> joined(old, next));
+                    .flatMap(next -> joined(orders, old, next));
             outdatedAlone = servesOutdated && look.isEmpty();
             return new Sighting(own.epoch(), look, false, old.boot(), null);
         } catch (StoreException e) {
@@ -251,15 +254,23 @@ public final class LinkWork implements ShardOrLink {
         return List.copyOf(blockers);
     }
 
-    private List<Blocker> contractBlockers(SideLook old, Standing ofOld) {
+    private List<Blocker> contractBlockers(SideLook old, SideLook next, Standing ofOld) {
         List<Blocker> blockers = new ArrayList<>(old.facts().contractBlockers());
         if (ofOld.fences().stream().noneMatch(Standing.Fence::authority)) {
             blockers.addAll(obstaclesToIndexes.get());
+            blockers.addAll(old.environment().uncarriedDataDifferingIn(next.environment()));
         }
         return List.copyOf(blockers);
     }
 
-    private Optional<Look> joined(SideLook old, SideLook next) {
+    private List<String> endingKeys(DatasetOrders orders, SideLook old, Standing ofOld) {
+        boolean awaitsContract = stage(orders) == MigrationOrders.Stage.MIRRORING
+                && ofOld.fences().stream().noneMatch(Standing.Fence::authority);
+        List<String> rules = awaitsContract ? ends.next().side().endingRules(orders) : List.of();
+        return Stream.concat(old.facts().endingKeys().stream(), rules.stream()).toList();
+    }
+
+    private Optional<Look> joined(DatasetOrders orders, SideLook old, SideLook next) {
         Standing ofOld = old.standing();
         Standing ofNew = next.standing();
         if (ofOld == null || ofNew == null) {
@@ -283,9 +294,9 @@ public final class LinkWork implements ShardOrLink {
                         false,
                         progress.verifiedRound(),
                         faults(old.facts().faults(), progress.faults()),
-                        contractBlockers(old, ofOld),
+                        contractBlockers(old, next, ofOld),
                         progress.verifiedRound() == 0 ? List.of() : cutoverBlockers(old, next, ofOld),
-                        old.facts().endingKeys()),
+                        endingKeys(orders, old, ofOld)),
                 new MoveFacts(
                         ofOld.alone() && !ofOld.suspended(),
                         false,
@@ -503,7 +514,11 @@ public final class LinkWork implements ShardOrLink {
                 .trouble()
                 .map(LinkWork::oldStoreRefuses)
                 .or(() -> ends.resolver().trouble().map(LinkWork::commitInDoubt))
-                .or(() -> ofNew);
+                .or(() -> ofNew)
+                .or(() -> ends.resolver().heldUpBy().stream()
+                        .mapToObj(oldShardOfLink)
+                        .findAny()
+                        .map(LinkWork::heldUp));
     }
 
     @Override
@@ -521,6 +536,13 @@ public final class LinkWork implements ShardOrLink {
                 "commit_in_doubt",
                 "writes wait for a transaction that was broken off in its commit, and cannot be ended: " + why,
                 "remove the cause, and it is ended as the old store has decided");
+    }
+
+    private static Blocker heldUp(String oldShard) {
+        return Blocker.of(
+                "commit_in_doubt",
+                "some writes fail, because they may touch the rows of a commit that only " + oldShard + " can decide",
+                "bring " + oldShard + " back; or run rollback, and the other old shards serve their own records");
     }
 
     private static Blocker oldStoreRefuses(String why) {

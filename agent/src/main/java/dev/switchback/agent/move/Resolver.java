@@ -7,6 +7,7 @@ import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,6 +34,7 @@ final class Resolver {
     private final Seals seals;
     private volatile @Nullable String unresolved;
     private volatile long rolledForward;
+    private volatile OptionalInt heldUpBy = OptionalInt.empty();
     private long wantedUntilNanos;
     private boolean running;
     private boolean retired;
@@ -89,6 +91,11 @@ final class Resolver {
         return Optional.ofNullable(unresolved);
     }
 
+    /** The link whose commit in doubt keeps some of this one's writers from committing, if one does. */
+    OptionalInt heldUpBy() {
+        return heldUpBy;
+    }
+
     /** How many commits the new server has lost and been given back since it was admitted, as far as has been seen. */
     long rolledForward() {
         return rolledForward;
@@ -112,12 +119,14 @@ final class Resolver {
     private synchronized boolean isWanted() {
         running = !retired && System.nanoTime() - wantedUntilNanos < 0;
         unresolved = running ? unresolved : null;
+        heldUpBy = running ? heldUpBy : OptionalInt.empty();
         return running;
     }
 
     private Seals.InFlight look() {
         Seals.InFlight seen = seals.look();
         rolledForward = seen.rolledForward();
+        heldUpBy = seen.heldUpBy();
         return seen;
     }
 

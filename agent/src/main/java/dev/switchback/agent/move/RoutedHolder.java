@@ -40,7 +40,10 @@ record RoutedHolder(Commit commit, Distance distance) implements Committer {
                 throw new StoreException(
                         Kind.UNREACHABLE, Blocker.MIRROR_UNAVAILABLE, "the old store did not get the write", null);
             }
-            case Verdict.Unknown(String why) -> throw unknown("the old store has not confirmed it: " + why);
+            case Verdict.Unknown(String why) -> {
+                transaction.leaveInDoubt();
+                throw unknown("the old store has not confirmed it: " + why);
+            }
         }
     }
 

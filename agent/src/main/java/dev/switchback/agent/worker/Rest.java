@@ -13,12 +13,12 @@ import java.util.function.Supplier;
  */
 public final class Rest {
     private final Runnable lookNow;
-    private final LookPace pace = new LookPace();
+    private final LookPace pace;
     private Optional<Settled> settled = Optional.empty();
     private List<Watch> watches = List.of();
     private volatile boolean resting;
     private volatile boolean looking;
-    private volatile long earliestNanos;
+    private volatile long earliestNanos = System.nanoTime();
 
     /**
      * What a look that left nothing to do has found.
@@ -28,7 +28,8 @@ public final class Rest {
      */
     public record Settled(Object found, Duration backstop) {}
 
-    Rest(Runnable lookNow) {
+    Rest(Runnable lookNow, LookBudget budget) {
+        this.pace = new LookPace(budget);
         this.lookNow = lookNow;
     }
 
@@ -76,6 +77,11 @@ public final class Rest {
 
     boolean isResting() {
         return resting;
+    }
+
+    /** Whether the next look is further off than usual. */
+    boolean isSpacedOut() {
+        return earliestNanos - System.nanoTime() > 0;
     }
 
     /** Backstops differ, or the workers that began together would look together for good. */

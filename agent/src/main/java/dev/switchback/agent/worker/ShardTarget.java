@@ -47,6 +47,7 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
     private final Mirror mirror;
     private final ShadowReads shadowReads;
     private final Function<DatasetOrders, List<Watch>> watches;
+    private final LookBudget lookBudget;
     private final Worker worker;
     private final WorkerLoops loops;
     private final Streams streams;
@@ -72,6 +73,7 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
             WriteLatency latency,
             ShadowReads shadowReads,
             Function<DatasetOrders, List<Watch>> watches,
+            LookBudget lookBudget,
             Signal news) {
         this.orders = orders;
         this.index = index;
@@ -79,6 +81,7 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
         this.mirror = shard.mirror();
         this.shadowReads = shadowReads;
         this.watches = watches;
+        this.lookBudget = lookBudget;
         worker = new Worker(name(), this, latency, news);
         loops = worker.loops();
         streams = worker.streams();
@@ -95,8 +98,9 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
             WriteLatency latency,
             ShadowReads shadowReads,
             Function<DatasetOrders, List<Watch>> watches,
+            LookBudget lookBudget,
             Signal news) {
-        ShardTarget target = new ShardTarget(orders, index, shard, latency, shadowReads, watches, news);
+        ShardTarget target = new ShardTarget(orders, index, shard, latency, shadowReads, watches, lookBudget, news);
         target.limitStreams();
         target.worker.start();
         target.loops.afterEachLook("build", target.building, target::build);
@@ -111,6 +115,11 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
     @Override
     public List<Watch> watches() {
         return watches.apply(orders);
+    }
+
+    @Override
+    public LookBudget lookBudget() {
+        return lookBudget;
     }
 
     @Override
@@ -165,9 +174,12 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
 
     public void obey(DatasetOrders next) {
         if (!next.equals(orders)) {
+            boolean concernsIt = !next.forOnly(index).equals(orders.forOnly(index));
             orders = next;
             limitStreams();
-            loops.ordersChanged();
+            if (concernsIt) {
+                loops.ordersChanged();
+            }
         }
     }
 
@@ -249,7 +261,7 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
         worker.looked(!look.map(Look::facts).equals(before));
         return look.filter(found -> !shard.isBehind(seen, current) && leavesNothingToDo(found, current))
                 .map(found -> new Rest.Settled(
-                        List.of(current, found.facts()),
+                        List.of(current.forOnly(index), found.facts()),
                         current.migration() == null ? BACKSTOP : BACKSTOP_IN_A_MIGRATION));
     }
 

@@ -52,4 +52,9 @@ public interface WorkTarget {
     Duration probe();
 
     Duration replicaLag();
+
+    /** By default it shares none. */
+    default LookBudget lookBudget() {
+        return new LookBudget(System::nanoTime);
+    }
 }

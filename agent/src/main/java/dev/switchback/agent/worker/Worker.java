@@ -32,7 +32,7 @@ public final class Worker implements AutoCloseable {
     public Worker(String name, WorkTarget target, WriteLatency latency, Signal news) {
         this.target = target;
         this.news = news;
-        loops = new WorkerLoops(name, target::asked);
+        loops = new WorkerLoops(name, target::asked, target.lookBudget());
         applying = loops.newTrouble();
         tending = loops.newTrouble();
         filling = loops.newTrouble();

@@ -23,13 +23,18 @@ public final class WorkerLoops implements AutoCloseable {
     private final Loops loops = new Loops();
     private final Signal lookNow = new Signal();
     private final Signal looked = new Signal();
-    private final Rest rest = new Rest(lookNow::raise);
+    private final Rest rest;
     private final AtomicBoolean askedForLook = new AtomicBoolean();
     private final Trouble looking;
     private final List<Trouble> troubles = new CopyOnWriteArrayList<>();
 
     /** A trouble counts for as long as {@code orders} gives what it gave when that arose. */
     public WorkerLoops(String name, Supplier<Object> orders) {
+        this(name, orders, new LookBudget(System::nanoTime));
+    }
+
+    WorkerLoops(String name, Supplier<Object> orders, LookBudget budget) {
+        this.rest = new Rest(lookNow::raise, budget);
         this.name = name;
         this.orders = orders;
         this.looking = new Trouble(name);
@@ -86,9 +91,9 @@ public final class WorkerLoops implements AutoCloseable {
         return rest.isResting();
     }
 
-    /** Looks that do not rest come soon enough. */
+    /** Looks at their usual pace come soon enough. */
     public void askForLook() {
-        if (isResting()) {
+        if (isResting() || rest.isSpacedOut()) {
             askedForLook.set(true);
             lookNow.raise();
         }

@@ -90,7 +90,7 @@ class RoutedHolderTest {
     @Test
     void withNoDecisionItLeavesTheSlotToTheResolver() {
         assertThat(outcome(Map.of("land", silence, "decide", silence)).kind()).isEqualTo(Kind.LOST);
-        assertThat(calls).containsExactly("land", "decide");
+        assertThat(calls).containsExactly("land", "decide", "leaveInDoubt");
     }
 
     @Test
@@ -117,7 +117,7 @@ class RoutedHolderTest {
     /** Null if it may be acknowledged. */
     private StoreException outcome(Map<String, Object> given) {
         answers.putAll(given);
-        Map<String, Function<Object[], Object>> ofHeld = new HashMap<>(scripted("commit", "rollBack"));
+        Map<String, Function<Object[], Object>> ofHeld = new HashMap<>(scripted("commit", "rollBack", "leaveInDoubt"));
         ofHeld.put("sealed", _ -> SEALED);
         ofHeld.put("awaiting", landing -> ((Supplier<?>) landing[0]).get());
         try {

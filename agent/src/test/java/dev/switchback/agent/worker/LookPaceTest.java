@@ -3,6 +3,7 @@ package dev.switchback.agent.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -18,9 +19,21 @@ class LookPaceTest {
         "9000, 9000, 200"
     })
     void onlySlowLooksInARowAreSpacedOutAndNeverPastWhatContractWaits(long first, long second, long rest) {
-        LookPace pace = new LookPace();
+        LookPace pace = new LookPace(new LookBudget(() -> 0));
         pace.took(Duration.ofMillis(first));
         pace.took(Duration.ofMillis(second));
         assertThat(pace.rest()).hasMillis(rest);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, 200", "16, 800", "64, 1980"})
+    void workersThatLookTogetherShareTheBudget(int workers, long restOfTheLast) {
+        LookBudget budget = new LookBudget(() -> 0);
+        LookPace last = new LookPace(budget);
+        IntStream.range(1, workers).forEach(_ -> new LookPace(budget).took(Duration.ofMillis(20)));
+
+        last.took(Duration.ofMillis(20));
+
+        assertThat(last.rest()).hasMillis(restOfTheLast);
     }
 }

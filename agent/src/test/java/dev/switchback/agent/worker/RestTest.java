@@ -15,7 +15,7 @@ class RestTest {
     private static final Duration BACKSTOP = Duration.ofHours(2);
 
     private final List<FakeWatch> watches = new ArrayList<>();
-    private final Rest rest = new Rest(() -> {});
+    private final Rest rest = new Rest(() -> {}, new LookBudget(System::nanoTime));
     private boolean workLeft;
 
     @Test

@@ -158,6 +158,7 @@ class ShardTargetTest {
                 new WriteLatency(new Hops(), new Governor()),
                 new ShadowReads(),
                 _ -> List.of(),
+                new LookBudget(System::nanoTime),
                 new Signal());
     }
 

@@ -124,9 +124,18 @@ public final class Takeovers {
     private static boolean isOutOfReach(Progress progress, Dataset dataset, ShardRecord shard) {
         return progress.of(dataset.name(), shard.number())
                 .filter(heard -> heard.recent()
-                        && heard.reach() != Progress.Reach.ALL
+                        && missesAServer(heard)
                         && !dataset.shapedAt().isAfter(heard.ordersEpoch()))
                 .isPresent();
+    }
+
+    /** A link that awaits its install has no facts either, though both of its servers answer. */
+    private static boolean missesAServer(Progress.Heard heard) {
+        return switch (heard.reach()) {
+            case ALL -> false;
+            case OLD_ONLY -> heard.figures().waitsFor(Blocker.MIRROR_UNAVAILABLE);
+            case NONE -> true;
+        };
     }
 
     /** The index is suspended for it, holds its writes up, or cannot be made. */

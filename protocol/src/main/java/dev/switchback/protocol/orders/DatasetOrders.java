@@ -40,6 +40,21 @@ public record DatasetOrders(
         this(name, stage, store, slicing, layout, migration, shards, shapedAt, leftovers, false);
     }
 
+    /** Without the other shards' parts, so as to tell whether new orders concern this one. */
+    public DatasetOrders forOnly(int shard) {
+        return new DatasetOrders(
+                name,
+                stage,
+                store,
+                slicing,
+                layout,
+                migration,
+                List.of(shards.get(shard)),
+                shapedAt,
+                leftovers,
+                cancelForRemoval);
+    }
+
     /** Whether an agent may end the sessions whose transactions hold up these orders. */
     public boolean allowCancelling() {
         return migration == null ? cancelForRemoval : migration.cancelBlockers();

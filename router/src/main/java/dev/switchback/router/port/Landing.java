@@ -98,6 +98,11 @@ final class Landing implements Entry.Sealed {
     }
 
     @Override
+    public List<String> leavingSql() {
+        return new StoreCalls(dataset).keepLocks();
+    }
+
+    @Override
     public String unsealSql() {
         return new StoreCalls(dataset).unseal();
     }

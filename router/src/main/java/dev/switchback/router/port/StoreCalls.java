@@ -66,6 +66,10 @@ record StoreCalls(String dataset) {
         return "SELECT " + function("doubt(" + transaction + ")");
     }
 
+    List<String> keepLocks() {
+        return List.of("SET LOCAL statement_timeout = 0", "SELECT " + function("keep_locks()"));
+    }
+
     String unseal() {
         return "SELECT " + function("unseal()");
     }

@@ -161,5 +161,10 @@ public interface Entry {
 
         /** After a "no", and before the rollback of a held one: frees its slot. */
         String unsealSql();
+
+        /** With no decision, and before a held one's session is left: has it keep its locks, for the sake of the server's other links. */
+        default List<String> leavingSql() {
+            return List.of();
+        }
     }
 }

@@ -126,7 +126,8 @@ final class Holder {
         loop.await(
                 landing,
                 verdict -> finish(sealed, verdict, false),
-                _ -> loop.await(sealed.decide(), verdict -> finish(sealed, verdict, true), this::letGo));
+                _ -> loop.await(
+                        sealed.decide(), verdict -> finish(sealed, verdict, true), silence -> letGo(sealed, silence)));
     }
 
     private void keepAliveDuring(CompletableFuture<?> landing, Duration interval) {
@@ -139,9 +140,12 @@ final class Holder {
         var _ = landing.whenComplete((_, _) -> next.cancel(false));
     }
 
-    /** The session's end makes the transaction an orphan. That comes first, so that the client's next read waits for the resolver. */
-    private void letGo(Throwable silence) {
+    /** The session's last statement or its end makes the transaction an orphan. That comes first, so that the client's next read waits for the resolver. */
+    private void letGo(Entry.Sealed sealed, Throwable silence) {
         if (!transaction.isGivenUp()) {
+            if (sealed.prepareAs() == null) {
+                sealed.leavingSql().forEach(server::run);
+            }
             server.hangUp(new Upstream.Loss(PortErrors.of(silence), false), HANG_UP_PATIENCE);
         }
     }

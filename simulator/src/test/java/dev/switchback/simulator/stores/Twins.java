@@ -29,6 +29,8 @@ import java.util.stream.StreamSupport;
 public final class Twins implements Stores {
     /** Parts of answers that are in a store's own notation or words, or that only status shows. */
     private static final Set<String> OPAQUE = Set.of(
+            // A readmit also counts the commits that were lost before a restart, if the disk has kept their slots.
+            "InFlight.rolledForward",
             "Parcel.parts",
             "Share.columns",
             "Survey.records",

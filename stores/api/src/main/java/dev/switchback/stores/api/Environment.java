@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * @param varying subjects on which the old shards differ among themselves, so that any value will do
  */
 public record Environment(String name, Map<String, Trait> traits, Set<String> varying) {
+    /** The code of a trait whose value is a digest of rows or of a sequence. */
+    public static final String UNCARRIED_DATA = "extension_rows";
+
     /** Of a shard that was not described. It differs from none. */
     public static final Environment NONE = of("", List.of());
 
@@ -101,6 +104,18 @@ public record Environment(String name, Map<String, Trait> traits, Set<String> va
                             ? Stream.empty()
                             : next.difference(trait, this, Environment::turnedRound).or(() -> forward).stream();
                 })
+                .toList();
+    }
+
+    /** Of an old shard: the data that is not carried, and that contract would leave behind. Nothing tells which store has changed. */
+    public List<Blocker> uncarriedDataDifferingIn(Environment next) {
+        return differencesIn(next).stream()
+                .filter(difference -> difference.code().equals(UNCARRIED_DATA))
+                .map(difference -> Blocker.of(
+                        difference.code(),
+                        difference.message(),
+                        "give each store what the other has gained; or, if each may have its own, comment on it with"
+                                + " 'switchback: stays' in both"))
                 .toList();
     }
 

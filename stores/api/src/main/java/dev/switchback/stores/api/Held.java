@@ -20,6 +20,9 @@ public interface Held {
     /** Fails if its session has ended or someone else has finished it. It never connects again. */
     void commit();
 
+    /** With no decision: has it keep its locks for a while after its holder has gone, if other links have a use for that. It never fails. */
+    default void leaveInDoubt() {}
+
     /** Empties its slot first. It fails as {@link #commit} does. */
     void rollBack();
 }

@@ -4,6 +4,7 @@ import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.data.Seal;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalInt;
 
 /**
  * A link's transactions in the new store that are sealed and have not ended. A step for one of them does nothing if someone else was
@@ -33,9 +34,19 @@ public interface Seals {
      *
      * @param admittedAt the epoch since which the server has not restarted
      * @param epochs of the fences, read after the transactions. Empty unless they are valid, and then only prepared ones are listed.
-     * @param rolledForward how many lost commits the link has had since the server was admitted
+     * @param rolledForward how many lost commits the server has had since it was admitted
+     * @param heldUpBy another link, for whose lost commit the server has lately turned a writer away
      */
-    record InFlight(Epoch admittedAt, List<Epoch> epochs, List<Unfinished> transactions, long rolledForward) {}
+    record InFlight(
+            Epoch admittedAt,
+            List<Epoch> epochs,
+            List<Unfinished> transactions,
+            long rolledForward,
+            OptionalInt heldUpBy) {
+        public InFlight(Epoch admittedAt, List<Epoch> epochs, List<Unfinished> transactions, long rolledForward) {
+            this(admittedAt, epochs, transactions, rolledForward, OptionalInt.empty());
+        }
+    }
 
     /** The secret that a holder needs to seal, since a parcel shows whole records to whoever has it. */
     String pass();

@@ -52,6 +52,11 @@ public interface Side {
         return Map.of();
     }
 
+    /** Of a new store: the old one's unique rules that contract will end, as {@code MirrorFacts} lists them. */
+    default List<String> endingRules(DatasetOrders orders) {
+        return List.of();
+    }
+
     /** Present only for a new store whose capture of writes can be turned off. */
     default Optional<Loads> loads() {
         return Optional.empty();

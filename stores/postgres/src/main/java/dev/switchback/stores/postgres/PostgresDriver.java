@@ -395,7 +395,15 @@ public final class PostgresDriver implements StoreDriver {
 
     @Override
     public PostgresSide openNewSide(DatasetOrders dataset, int link, Committer committer) {
-        return side(dataset, link, false, new Sealing(Names.of(dataset.name()), link, committer));
+        return side(
+                dataset,
+                link,
+                false,
+                new Sealing(
+                        Names.of(dataset.name()),
+                        link,
+                        Move.of(dataset, link, false).ownLinks().size() > 1,
+                        committer));
     }
 
     private PostgresSide side(DatasetOrders dataset, int link, boolean old, CommitMode ending) {

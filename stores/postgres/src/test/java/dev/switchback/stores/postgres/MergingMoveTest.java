@@ -69,17 +69,6 @@ class MergingMoveTest {
     }
 
     @Test
-    void aLostCommitStopsTheWritersOfEveryLinkSinceItsLocksAreGone() throws SQLException {
-        cutOver("");
-        rig.lose("UPDATE people SET mail = 'lost' WHERE id = 2");
-
-        assertThatThrownBy(() -> write("INSERT INTO people VALUES (4)"))
-                .hasFieldOrPropertyWithValue("SQLState", "40001");
-        assertThatThrownBy(() -> write("INSERT INTO people SELECT 3, mail FROM people WHERE id = 2 FOR UPDATE"))
-                .hasFieldOrPropertyWithValue("SQLState", "40001");
-    }
-
-    @Test
     void aTransactionThatHasForgottenItsLinkStillWritesOnlyOne() throws SQLException {
         cutOver("");
 

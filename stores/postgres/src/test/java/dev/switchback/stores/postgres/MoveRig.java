@@ -76,7 +76,7 @@ final class MoveRig implements AutoCloseable {
     private final String name;
     final Database old;
     final List<Database> next = new ArrayList<>();
-    private final List<Database> oldShards = new ArrayList<>();
+    final List<Database> oldShards = new ArrayList<>();
     final PostgresDriver driver = new PostgresDriver();
     private LoneAgent agent = new LoneAgent(driver);
     private StoreSpec store;

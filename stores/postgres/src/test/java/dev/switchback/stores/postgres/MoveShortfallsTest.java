@@ -63,22 +63,6 @@ class MoveShortfallsTest {
 
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
-    void aWholeDatabaseTakesAnExtensionsRowsAlong() throws SQLException {
-        String extension = """
-                CREATE EXTENSION citext; CREATE TABLE rate (cents int); ALTER EXTENSION citext ADD TABLE rate;
-                GRANT ALL ON rate TO PUBLIC; UPDATE pg_extension SET extconfig = ARRAY['rate'::regclass::oid], extcondition = '{""}'
-                WHERE extname = 'citext';""";
-        try (MoveRig rig = MoveRig.ofGroup(NOTES)) {
-            rig.next.add(Database.newStore());
-            rig.next.getFirst().alterAsSuperuser(extension);
-            rig.old.alterAsSuperuser(extension + "INSERT INTO rate VALUES (1)");
-
-            assertThatCode(rig::start).doesNotThrowAnyException();
-        }
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void aLostCommitFailsNoWriterOfOtherRows() throws SQLException {
         try (MoveRig rig = listed().start().fill().cutOver()) {
             rig.stopAgent();

@@ -3,8 +3,11 @@ package dev.switchback.stores.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.orders.ShardFacts;
 import dev.switchback.stores.postgres.sql.Names;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A table that a moving group stands for, and does not carry, must not take rows that are then left behind. */
@@ -76,6 +79,34 @@ class OutsidersTest {
             assertThatThrownBy(() -> rig.cutOver().wrapped("DELETE FROM rate")).hasMessageContaining("extension");
             next.alterAsSuperuser("COMMENT ON TABLE rate IS 'switchback: stays'");
             Rig.served(rig.wrapped("DELETE FROM rate"));
+        }
+    }
+
+    @Test
+    void bothWaysOutCompareItsRowsAndItsSequences() throws SQLException {
+        String extension = EXTENSION + """
+                CREATE SEQUENCE rate_ids; GRANT ALL ON rate_ids TO PUBLIC; ALTER EXTENSION citext ADD SEQUENCE rate_ids;
+                UPDATE pg_extension SET extconfig = extconfig || 'rate_ids'::regclass::oid, extcondition = extcondition || ''::text
+                WHERE extname = 'citext';""";
+        try (MoveRig rig = MoveRig.ofGroup(ACCOUNT)) {
+            Database next = Database.newStore();
+            rig.next.add(next);
+            next.alterAsSuperuser(extension);
+            rig.old.alterAsSuperuser(extension);
+            rig.start().fill().cutOver();
+
+            rig.old.alter("INSERT INTO rate VALUES (1)");
+            next.alter("SELECT nextval('rate_ids')");
+
+            ShardFacts facts = rig.verify().report().facts();
+            for (List<Blocker> gate :
+                    List.of(facts.mirror().contractBlockers(), facts.move().leftBehind())) {
+                assertThat(gate.toString()).contains("public.rate,", "public.rate_ids,");
+            }
+            next.alter("INSERT INTO rate VALUES (1)");
+            rig.old.alter("SELECT nextval('rate_ids')");
+            assertThat(rig.verify().report().facts().mirror().contractBlockers())
+                    .isEmpty();
         }
     }
 

@@ -141,9 +141,12 @@ class PreparingTest {
             Database.Backup backup = rig.backUp(rig.next.getFirst());
             Rig.served(rig.wrapped("UPDATE notes SET body = 'later'"));
 
-            rig.restore(backup.writtenAtOnce(Names.of(Fixtures.DATASET)
-                    .template()
-                    .fill("SELECT nextval(${code}.slot(0, 0)), setval(${code}.slot(0, 1), 4000000000000)")));
+            rig.restore(
+                    backup.writtenAtOnce(
+                            Names.of(Fixtures.DATASET)
+                                    .template()
+                                    .fill(
+                                            "SELECT nextval(${code}.slot(0)), setval(${code}.slot(1), ${code}.slot_entry(4000000000000, 0, false))")));
 
             Rig.served(rig.verify().cutOver().wrapped("UPDATE notes SET body = body || ' still'"));
             assertThat(rig.old.texts("SELECT body FROM notes")).containsExactly("later still");

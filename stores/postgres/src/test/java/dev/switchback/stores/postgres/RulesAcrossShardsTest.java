@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.operator.PlanPreview;
+import dev.switchback.protocol.spec.Placement;
 import dev.switchback.protocol.spec.Plan;
 import java.sql.SQLException;
 import java.util.List;
@@ -14,6 +15,7 @@ import tools.jackson.databind.JsonNode;
 class RulesAcrossShardsTest {
 
     private static final JsonNode PEOPLE = Json.MAPPER.readTree("{\"people\": [\"id\"]}");
+    private static final Placement BY_ID = new Placement("id", Placement.Rule.MODULO, List.of());
 
     private static final String SCHEMA = """
             CREATE TABLE people (id int PRIMARY KEY, boss int CONSTRAINT led REFERENCES people, mail text, desk int CONSTRAINT seated UNIQUE,
@@ -23,6 +25,21 @@ class RulesAcrossShardsTest {
     private static final JsonNode WITHOUT_MAILS_RULE = Json.MAPPER.readTree("""
             {"create": "CREATE TABLE staff (id int PRIMARY KEY, boss int, mail text, desk int UNIQUE, badge int UNIQUE)",
              "tables": {"staff": {"record_key": ["id"]}}, "record": "SELECT id, boss, mail, desk, badge FROM staff"}""");
+
+    @Test
+    void aReshardNamesEachThatItsContractEnds() throws SQLException {
+        try (MoveRig rig = new MoveRig(SCHEMA, PEOPLE)) {
+            rig.start(Json.MAPPER.createObjectNode(), 2, BY_ID).fill().cutOver();
+
+            rig.awaitFacts(facts -> facts.mirror()
+                    .endingKeys()
+                    .equals(List.of(
+                            "led on public.people",
+                            "unique rule by_mail on public.people",
+                            "unique rule numbered on public.people",
+                            "unique rule seated on public.people")));
+        }
+    }
 
     @Test
     void soDoAPlanAndASplitWhoseNewTablesLackOne() throws SQLException {

@@ -24,7 +24,7 @@ public final class ExtensionRows {
 
         Environment.Trait trait(Session session) {
             return new Environment.Trait(
-                    "extension_rows",
+                    Environment.UNCARRIED_DATA,
                     "the contents of " + name + ", which belongs to an extension and is not carried over",
                     digest(session),
                     true,

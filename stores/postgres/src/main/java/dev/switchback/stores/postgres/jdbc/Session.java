@@ -129,6 +129,16 @@ public final class Session implements AutoCloseable {
         began = false;
     }
 
+    /** Sends a last statement, and gives up the connection unless that has succeeded in this time. Its outcome is nobody's concern. */
+    public void leaveRunning(String statement, Duration patience) {
+        try {
+            awaitRepliesFor(patience);
+            execute(statement);
+        } catch (StoreException _) {
+            // Closing the session rolls back whatever is left.
+        }
+    }
+
     /** Gives up the connection if a reply takes longer. The pool undoes this when the session ends. */
     public void awaitRepliesFor(Duration limit) {
         try {

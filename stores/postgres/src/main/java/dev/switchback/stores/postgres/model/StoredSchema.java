@@ -51,7 +51,7 @@ public record StoredSchema(String name, String formatTable, List<List<String>> u
 
     private static final List<String> TO_MOVE_4 = List.of(
             // One step a line, in the order in which they run.
-            "move_4_listeners", "move_4_drawing");
+            "move_4_listeners", "move_4_drawing", "move_4_slots");
 
     public static StoredSchema ofShard(Names names) {
         return new StoredSchema(names.state(), "state", List.of(TO_SHARD_2, TO_SHARD_3, TO_SHARD_4));

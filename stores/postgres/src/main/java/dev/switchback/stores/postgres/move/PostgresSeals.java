@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 
 /** Calls the functions of move_slots.sql. The place of a lost transaction is its slot, and that of a prepared one the server's run. */
 final class PostgresSeals implements Seals {
@@ -71,7 +72,8 @@ final class PostgresSeals implements Seals {
 
     private InFlight inFlight(ResultSet row, List<Unfinished> transactions) throws SQLException {
         Optional.ofNullable(row.getString(4)).ifPresent(listeners::end);
-        return new InFlight(new Epoch(row.getLong(1)), Parcels.epochs(row, 2), transactions, row.getLong(3));
+        OptionalInt heldUpBy = row.getObject(5) == null ? OptionalInt.empty() : OptionalInt.of(row.getInt(5));
+        return new InFlight(new Epoch(row.getLong(1)), Parcels.epochs(row, 2), transactions, row.getLong(3), heldUpBy);
     }
 
     @Override

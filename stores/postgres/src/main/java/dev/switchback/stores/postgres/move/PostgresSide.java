@@ -36,9 +36,11 @@ import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.shard.Builder;
 import dev.switchback.stores.postgres.shard.CarriedRules;
 import dev.switchback.stores.postgres.shard.DatasetShard;
+import dev.switchback.stores.postgres.shard.EndingKeys;
 import dev.switchback.stores.postgres.shard.OwedValues;
 import dev.switchback.stores.postgres.shard.PostgresShard;
 import dev.switchback.stores.postgres.shard.Regeneration;
+import dev.switchback.stores.postgres.shard.UniqueRule;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.time.Duration;
 import java.util.List;
@@ -190,6 +192,21 @@ public record PostgresSide(
     }
 
     @Override
+    public List<String> endingRules(DatasetOrders orders) {
+        List<UniqueRule> ofOld;
+        try (Session old = peer.server().background()) {
+            ofOld = UniqueRule.of(old, orders.layout());
+        }
+        if (ofOld.isEmpty()) {
+            return List.of();
+        }
+        try (Session session = datasetShard.server().background()) {
+            return EndingKeys.rulesOfMove(
+                    ofOld, UniqueRule.of(session, asOrdered(orders).layout()), move.links());
+        }
+    }
+
+    @Override
     public void install(DatasetOrders orders, LockAttempt attempt) {
         INSTALLS.inTurn(() -> {
             if (!move.isOld()) {
@@ -316,7 +333,8 @@ public record PostgresSide(
         if (isWithdrawn()) {
             return;
         }
-        new RemadeColumns(datasetShard, peer(), link).requireNone(asOrdered(orders).amendment());
+        new RemadeColumns(datasetShard, peer(), link)
+                .requireNone(asOrdered(orders).amendment());
         refitFor(orders).prepare(attempt);
     }
 

@@ -17,6 +17,7 @@ import dev.switchback.stores.postgres.sql.Sql;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -26,18 +27,26 @@ import org.jspecify.annotations.Nullable;
 
 /** Holds an agent's own writes in the new store open, seals them by move_seal.sql, and has the committer end them. */
 public final class Sealing implements CommitMode {
+    /** Long enough for the statement to arrive. The server goes on with it when the connection has closed. */
+    private static final Duration TO_LEAVE = Duration.ofMillis(500);
+
     private final Committer committer;
+    private final boolean sharesServer;
+    private final String keepLocks;
     private final String begin;
     private final String seal;
     private final String unseal;
     private final String noOrphan;
 
-    public Sealing(Names names, int link, Committer committer) {
+    /** @param sharesServer the link's new shard has other links too */
+    public Sealing(Names names, int link, boolean sharesServer, Committer committer) {
+        this.sharesServer = sharesServer;
         this.committer = committer;
         SqlTemplate template = CommitCode.addTo(names.template(), names).with("link", link);
         begin = template.render("move/move_seal#begin_held");
         seal = template.render("move/move_seal#seal_held");
         unseal = template.fill("SELECT ${code}.unseal(); ROLLBACK");
+        keepLocks = template.fill("SELECT ${code}.keep_locks()");
         noOrphan = template.fill("SELECT ${code}.require_no_orphan(${link})");
     }
 
@@ -96,15 +105,22 @@ public final class Sealing implements CommitMode {
                         new Seal(new Epoch(row.getLong("run")), row.getLong("xid"), stamps),
                         List.of(Base64.getEncoder().encodeToString(row.getBytes("parcel")))),
                 row.getString("prepare_as"),
-                unseal);
+                this);
     }
 
     private record Transaction(
-            Session session, Sealed sealed, @Nullable String preparedAs, String unseal) implements Held {
-        /** The resolver takes a prepared transaction over once its holder has been silent for a second. */
+            Session session, Sealed sealed, @Nullable String preparedAs, Sealing sealing) implements Held {
+        /** The resolver takes a prepared transaction over once its holder has been silent for a second. A held one that its server ends would hold up the other links. */
         @Override
         public Verdict awaiting(Supplier<Verdict> landing) {
-            return preparedAs == null ? landing.get() : Heartbeat.behind(session, landing);
+            return preparedAs == null && !sealing.sharesServer ? landing.get() : Heartbeat.behind(session, landing);
+        }
+
+        @Override
+        public void leaveInDoubt() {
+            if (preparedAs == null && sealing.sharesServer) {
+                session.leaveRunning(sealing.keepLocks, TO_LEAVE);
+            }
         }
 
         @Override
@@ -119,7 +135,7 @@ public final class Sealing implements CommitMode {
         @Override
         public void rollBack() {
             if (preparedAs == null) {
-                session.endWith(unseal);
+                session.endWith(sealing.unseal);
             } else {
                 session.endWith(PreparedTransaction.finishing(preparedAs, false));
             }

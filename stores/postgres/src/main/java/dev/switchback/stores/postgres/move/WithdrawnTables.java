@@ -1,14 +1,14 @@
 package dev.switchback.stores.postgres.move;
 
+import dev.switchback.protocol.Blocker;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.postgres.catalog.DumpAndPublicationRights;
-import dev.switchback.stores.postgres.sql.Refusals;
-import dev.switchback.stores.postgres.sql.Sql;
-import dev.switchback.protocol.Blocker;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.shard.DatasetShard;
 import dev.switchback.stores.postgres.shard.DatasetShard.LockMode;
+import dev.switchback.stores.postgres.sql.Refusals;
+import dev.switchback.stores.postgres.sql.Sql;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,7 +73,9 @@ record WithdrawnTables(DatasetShard datasetShard) {
         SqlTemplate template = template().with("closed", datasetShard.names().closed());
         String restoring = template.with(
                         "standIns",
-                        template.with("moveName", Sql.literal(datasetShard.names().closed()))
+                        template.with(
+                                        "moveName",
+                                        Sql.literal(datasetShard.names().closed()))
                                 .render(QUERIES + "stand_ins"))
                 .render(QUERIES + "restore");
         return withdrawing()

@@ -119,7 +119,7 @@ BEGIN
     IF ${movesWhole} THEN
       PERFORM ${code}.require_no_large_object();
     END IF;
-    PERFORM ${code}.require_none_missed(link, _gaps) FROM ${code}.valid_fences WHERE bucket = 0 AND NOT alone;
+    PERFORM ${code}.require_none_missed(${onlyLink}, _gaps) WHERE EXISTS (SELECT FROM ${code}.valid_fences WHERE NOT alone);
     IF ${isGroup} AND FOUND THEN
       PERFORM ${code}.require_unaltered(${code}.has_written_own_tables());
     END IF;
@@ -128,33 +128,40 @@ END $switchback$;
 
 -- Whether its locks tell of a change that the old store's records could not bring back. What it has dropped is no
 -- longer in the catalog, and where all of a database moves it can only have been temporary. That is lost with the session anyway.
-CREATE FUNCTION ${code}.has_written_own_tables() RETURNS boolean LANGUAGE plpgsql AS $switchback$
+-- is_apart says that it has locked no more than it wrote.
+CREATE FUNCTION ${code}.survey_locks(OUT wrote_own_tables boolean, OUT is_apart boolean) LANGUAGE plpgsql AS $switchback$
 BEGIN
-  RETURN EXISTS (
-    SELECT FROM pg_locks l LEFT JOIN LATERAL (SELECT * FROM pg_class WHERE oid = l.relation OFFSET 0) c ON true
-    WHERE l.pid = pg_backend_pid() AND l.locktype IN ('relation', 'object')
+  SELECT bool_or(
       -- A session's first temporary table empties the schema that an earlier session left, and locks it for that.
-      AND (l.classid, l.objid) IS DISTINCT FROM ('pg_namespace'::regclass::oid, pg_my_temp_schema())
+      (l.classid, l.objid) IS DISTINCT FROM ('pg_namespace'::regclass::oid, pg_my_temp_schema())
       AND (l.mode = 'AccessExclusiveLock' OR l.mode IN ('RowExclusiveLock', 'ExclusiveLock') AND c.relkind IN ('r', 'f', 'm'))
       -- TRUNCATE locks these with their table. Any other cause is a change that a group refuses.
       AND (${isGroup} AND c.relkind IN ('i', 't', 'S')) IS NOT TRUE
       AND (c.oid IS NULL AND NOT ${movesWhole} OR c.oid = 'pg_largeobject'::regclass
            OR c.relpersistence <> 't'
              AND c.relnamespace::regnamespace::text !~ '^(pg_catalog$|"?switchback(fn|old|new|ix|mv|gate)?_)'
-              AND coalesce(pg_partition_root(c.oid), c.oid) <> ALL (${tables})));
+              AND coalesce(pg_partition_root(c.oid), c.oid) <> ALL (${tables}))) IS TRUE,
+    bool_or(${code}.is_explicit(l.mode) AND ${isApplications}) IS NOT TRUE
+  INTO wrote_own_tables, is_apart
+  FROM pg_locks l LEFT JOIN LATERAL (SELECT * FROM pg_class WHERE oid = l.relation OFFSET 0) c ON true
+  WHERE l.pid = pg_backend_pid() AND l.locktype IN ('relation', 'object') AND l.mode <> 'AccessShareLock';
+END $switchback$;
+
+CREATE FUNCTION ${code}.has_written_own_tables() RETURNS boolean LANGUAGE plpgsql AS $switchback$
+BEGIN
+  RETURN (${code}.survey_locks()).wrote_own_tables;
 END $switchback$;
 
 -- A held commit that is lost is rolled forward, which would drop its other writes. A serializable one may fail at its
 -- very end.
-CREATE FUNCTION ${code}.must_prepare(_only_its_row boolean) RETURNS boolean LANGUAGE plpgsql AS $switchback$
+CREATE FUNCTION ${code}.must_prepare(_wrote_own_tables boolean) RETURNS boolean LANGUAGE plpgsql AS $switchback$
 DECLARE
   _role name := coalesce(nullif(current_setting('role'), 'none'), session_user);
   _what text := CASE WHEN current_setting('transaction_isolation') = 'serializable' THEN 'is serializable'
-                     WHEN _only_its_row THEN NULL
-                     WHEN ${code}.has_written_own_tables() THEN 'also writes other tables' END;
+                     WHEN _wrote_own_tables THEN 'also writes other tables' END;
 BEGIN
   IF ${isGroup} THEN
-    PERFORM ${code}.require_unaltered(_what IS NOT NULL AND ${code}.has_written_own_tables());
+    PERFORM ${code}.require_unaltered(_wrote_own_tables);
   END IF;
   IF _what IS NULL THEN
     RETURN false;
@@ -175,7 +182,7 @@ CREATE TYPE ${code}.sealing AS (link integer, run bigint, xid bigint, stamps tex
 
 -- The end of every seal. Nothing may fail once the slot is taken, or the link would wait for the resolver.
 CREATE FUNCTION ${code}.seal_packed(_link integer, _packed ${code}.parcel, _steps ${code}.step[], _prepares boolean,
-                                    _gaps bigint)
+                                    _is_apart boolean, _gaps bigint)
 RETURNS ${code}.sealing LANGUAGE plpgsql AS $switchback$
 DECLARE
   _run bigint := (SELECT admitted_at FROM ${move}.links WHERE link = _link);
@@ -194,7 +201,7 @@ DECLARE
     CASE WHEN current_setting('synchronous_commit') = 'off' THEN set_config('synchronous_commit', 'on', true) END,
     -- It frees the rows of a holder that is paused or cut off, once the landing has had its time.
     set_config('idle_in_transaction_session_timeout', _hold_millis::text, true),
-    ${code}.take_slot(_link, CASE WHEN _prepares THEN -_xid ELSE _xid END, _gaps));
+    ${code}.take_slot(_link, CASE WHEN _prepares THEN -_xid ELSE _xid END, _is_apart, _gaps));
 BEGIN
   RETURN _sealed;
 END $switchback$;
@@ -211,6 +218,8 @@ DECLARE
   _steps ${code}.step[];
   _links integer[];
   _packed ${code}.parcel;
+  _wrote_own_tables boolean := false;
+  _is_apart boolean := true;
   _prepares boolean;
   _ignored text;
 BEGIN
@@ -235,12 +244,15 @@ BEGIN
                        ${code}.close_guard());
   END IF;
   _ignored := CASE WHEN ${movesWhole} THEN ${code}.require_no_large_object() END;
-  _prepares := ${code}.must_prepare(_lone <> '' AND current_setting(${onlyItsRow}, true) = 't');
+  IF (_lone <> '' AND current_setting(${onlyItsRow}, true) = 't') IS NOT TRUE THEN
+    SELECT * INTO _wrote_own_tables, _is_apart FROM ${code}.survey_locks();
+  END IF;
+  _prepares := ${code}.must_prepare(_wrote_own_tables);
   _packed := ${code}.pack(_links[1], _keys,
                           CASE WHEN coalesce(_lone, '') = '' THEN array_fill(_own, ARRAY[cardinality(_keys)]) END);
   _ignored := CASE WHEN octet_length(_packed.records) > ${unitBytes} THEN ${code}.require_portable(_keys) END;
   _packed.sequences := coalesce(_numbers, _packed.sequences);
-  RETURN ${code}.seal_packed(_links[1], _packed, _steps, _prepares, _gaps);
+  RETURN ${code}.seal_packed(_links[1], _packed, _steps, _prepares, _is_apart, _gaps);
 END $switchback$;
 
 -- An agent's last statement. A lone write that has packed itself has also pinned the session's settings.
@@ -254,7 +266,7 @@ BEGIN
   END IF;
   RETURN CASE WHEN _packed OPERATOR(pg_catalog.<>) ''
     THEN ${code}.seal_packed(pg_catalog.current_setting(${writtenLink})::integer, _packed::${code}.parcel, NULL,
-                             false, _gaps)
+                             false, true, _gaps)
     ELSE ${code}.seal(_gaps, pg_catalog.current_setting(${lone}, true)) END;
 END $switchback$;
 
@@ -311,7 +323,8 @@ BEGIN
       IF clock_timestamp() > statement_timestamp() + interval '3 s' THEN
         PERFORM ${code}.require_no_orphan(_link);
       END IF;
-      PERFORM ${code}.require_current(${code}.gaps(_link)), pg_sleep(0.01);
+      PERFORM ${code}.require_none_missed(_link, ${code}.gaps(_link)) WHERE pg_current_xact_id_if_assigned() IS NOT NULL;
+      PERFORM pg_sleep(0.01);
     END LOOP;
   END LOOP;
 END $switchback$;

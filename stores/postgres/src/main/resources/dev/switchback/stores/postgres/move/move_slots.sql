@@ -1,28 +1,40 @@
 -- How the new store notices a commit that it has lost. The old store may have taken that transaction, whose locks are
 -- gone, so the next writer would miss it. A sealed transaction therefore leaves its xid in a slot, where an aborted one
 -- stops the link's writers until the resolver has rolled it forward or found that it never landed. The xid is negated
--- if the transaction prepares, since then it cannot be lost, and is 0 once there is no doubt. Slot 0 counts the slots
--- that have been used. They mean something only in the run that wrote them, and each readmit empties them.
+-- if the transaction prepares, since then it cannot be lost, and a slot is 0 once there is no doubt.
+--
+-- A server's links share its slots, since each that is read stays locked until the commit. Slot 0 counts those in use.
+-- They mean something only in the run that wrote them, and each readmit empties its link's.
 
 -- name: functions
--- Each link's slots, in order. They last as long as the move, so the planner may look them up once for a session.
-CREATE FUNCTION ${code}.slots() RETURNS jsonb LANGUAGE plpgsql IMMUTABLE AS $switchback$
+-- They last as long as the move, so the planner may look them up once for a session.
+CREATE FUNCTION ${code}.slots() RETURNS oid[] LANGUAGE plpgsql IMMUTABLE AS $switchback$
 BEGIN
-  RETURN (SELECT jsonb_object_agg(link, ARRAY(
-            SELECT to_regclass(concat(${moveName}, '.slot_', link, '_', n))::oid FROM generate_series(0, 64) n))
-          FROM unnest(ARRAY[${ownLinks}]) link);
+  RETURN ARRAY(SELECT to_regclass(concat(${moveName}, '.slot_', n))::oid FROM generate_series(0, ${mostSlots}) n);
 END $switchback$;
 
-CREATE FUNCTION ${code}.slot(_link integer, _number integer) RETURNS regclass LANGUAGE sql STABLE AS $switchback$
-  SELECT (${code}.slots() #>> ARRAY[_link::text, _number::text])::oid::regclass
+CREATE FUNCTION ${code}.slot(_number integer) RETURNS regclass LANGUAGE sql STABLE AS $switchback$
+  SELECT (${code}.slots())[_number + 1]::regclass
 $switchback$;
 
-CREATE FUNCTION ${code}.in_slot(_link integer, _number integer) RETURNS bigint LANGUAGE sql AS $switchback$
-  SELECT coalesce(pg_sequence_last_value(${code}.slot(_link, _number)), 0)
+CREATE FUNCTION ${code}.in_slot(_number integer) RETURNS bigint LANGUAGE sql AS $switchback$
+  SELECT coalesce(pg_sequence_last_value(${code}.slot(_number)), 0)
 $switchback$;
 
--- A seal of release 0.5 could leave a number that the server has given to no transaction. The old store knows the commit
--- by that number too, so it is resolved as a lost one.
+-- What a slot holds. move_bystanders.sql has the use of its last two bits.
+CREATE FUNCTION ${code}.slot_entry(_xid bigint, _link integer, _is_apart boolean) RETURNS bigint IMMUTABLE
+RETURN _xid * 4096 + _link * 4 + _is_apart::integer;
+CREATE FUNCTION ${code}.xid_in(_entry bigint) RETURNS bigint IMMUTABLE RETURN _entry >> 12;
+CREATE FUNCTION ${code}.link_in(_entry bigint) RETURNS integer IMMUTABLE RETURN (_entry & 4095)::integer >> 2;
+CREATE FUNCTION ${code}.is_apart(_entry bigint) RETURNS boolean IMMUTABLE RETURN _entry & 1 = 1;
+CREATE FUNCTION ${code}.keeps_locks(_entry bigint) RETURNS boolean IMMUTABLE RETURN _entry & 2 = 2;
+
+CREATE FUNCTION ${code}.slots_of(_link integer) RETURNS TABLE (number integer, xid bigint, keeps_locks boolean) LANGUAGE sql AS $switchback$
+  SELECT n, ${code}.xid_in(entry), ${code}.keeps_locks(entry) FROM generate_series(1, ${code}.in_slot(0)::integer) n, ${code}.in_slot(n) entry
+  WHERE entry <> 0 AND ${code}.link_in(entry) = _link
+$switchback$;
+
+-- A slot from a dump may hold a number that this server has given to no transaction. That counts as a lost one.
 CREATE FUNCTION ${code}.status_of(_xid bigint) RETURNS text LANGUAGE plpgsql AS $switchback$
 BEGIN
   RETURN pg_xact_status(_xid::text::xid8);
@@ -39,43 +51,49 @@ CREATE FUNCTION ${code}.gaps(_link integer) RETURNS bigint LANGUAGE sql AS $swit
   SELECT coalesce(pg_sequence_last_value(${gapsName}), 0)
 $switchback$;
 
--- _gaps is from before the transaction's first read. The slots come first, since release counts a gap before it empties
--- one.
+-- For a transaction that has written this link's records, or with a null _link none. _gaps is from before its first read.
+-- The slots come first, since release counts a gap before it empties one. Another link's count only while it is mirrored.
 CREATE FUNCTION ${code}.require_none_missed(_link integer, _gaps bigint) RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
-  _xid bigint;
+  _entry bigint;
+  _beside bigint;
 BEGIN
-  FOR _number IN 1 .. ${code}.in_slot(_link, 0) LOOP
-    _xid := ${code}.in_slot(_link, _number);
-    IF ${code}.is_lost(_xid) THEN
-      RAISE serialization_failure USING MESSAGE = 'switchback: an earlier commit is in doubt',
-        HINT = 'Retry the transaction.';
+  FOR _number IN 1 .. ${code}.in_slot(0) LOOP
+    _entry := ${code}.in_slot(_number);
+    IF ${code}.keeps_locks(_entry) AND ${code}.link_in(_entry) = _link THEN
+      PERFORM ${code}.refuse_for_doubt() WHERE ${code}.status_of(${code}.xid_in(_entry)) = 'in progress';
+    END IF;
+    CONTINUE WHEN NOT ${code}.is_lost(${code}.xid_in(_entry));
+    IF ${code}.link_in(_entry) = _link THEN
+      PERFORM ${code}.refuse_for_doubt();
+    END IF;
+    IF EXISTS (SELECT FROM ${code}.valid_fences WHERE slice = ${code}.link_in(_entry) * ${buckets} AND NOT alone) THEN
+      _beside := CASE WHEN _beside IS NULL OR ${code}.is_apart(_beside) THEN _entry ELSE _beside END;
     END IF;
   END LOOP;
+  IF _beside IS NOT NULL THEN
+    PERFORM ${code}.require_bystander(${code}.link_in(_beside), ${code}.is_apart(_beside));
+  END IF;
   IF ${code}.gaps(_link) IS DISTINCT FROM _gaps THEN
     RAISE serialization_failure USING MESSAGE = 'switchback: it may have missed a commit that was completed late',
       HINT = 'Retry the transaction.';
   END IF;
 END $switchback$;
 
--- A lost commit may have locked or changed what a writer of another link has read. A link's slots count only while it is
--- mirrored, and its fence is read only if one is lost.
-CREATE FUNCTION ${code}.require_none_lost_beside(_link integer, _gaps bigint) RETURNS void LANGUAGE plpgsql AS $switchback$
-DECLARE
-  _other integer;
+CREATE FUNCTION ${code}.refuse_for_doubt() RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
-  FOREACH _other IN ARRAY array_remove(ARRAY[${ownLinks}], _link) LOOP
-    FOR _number IN 1 .. ${code}.in_slot(_other, 0) LOOP
-      IF ${code}.is_lost(${code}.in_slot(_other, _number)) THEN
-        PERFORM ${code}.require_none_missed(link, _gaps) FROM ${code}.valid_fences
-        WHERE link = _other AND bucket = 0 AND NOT alone;
-      END IF;
-    END LOOP;
-  END LOOP;
+  RAISE serialization_failure USING MESSAGE = 'switchback: an earlier commit is in doubt', HINT = 'Retry the transaction.';
 END $switchback$;
 
--- The last act of a seal. A lost transaction has given up its slot's lock, so the check follows the locking.
-CREATE FUNCTION ${code}.take_slot(_link integer, _xid bigint, _gaps bigint) RETURNS void
+-- The writers of an old shard that has fallen silent must leave slots for the other links.
+CREATE FUNCTION ${code}.has_its_share(_link integer) RETURNS boolean LANGUAGE plpgsql AS $switchback$
+BEGIN
+  RETURN (SELECT count(*) FROM ${code}.slots_of(_link) WHERE ${code}.status_of(abs(xid)) = 'in progress') >= ${slotsOfALink};
+END $switchback$;
+
+-- The last act of a seal. A lost transaction has given up its slot's lock, so the checks follow the locking. One that
+-- is known to be lost is not locked at all, since the resolver needs that lock.
+CREATE FUNCTION ${code}.take_slot(_link integer, _xid bigint, _is_apart boolean, _gaps bigint) RETURNS void
 LANGUAGE plpgsql AS $switchback$
 DECLARE
   _number integer := 0;
@@ -85,43 +103,80 @@ DECLARE
 BEGIN
   LOOP
     _number := _number + 1;
-    _slot := ${code}.slot(_link, _number);
-    EXIT WHEN pg_try_advisory_xact_lock(${slotLocks}, _slot::integer);
-    IF _slot IS NULL THEN
+    _slot := ${code}.slot(_number);
+    IF _slot IS NULL OR _number = ${slotsOfALink} + 1 AND ${code}.has_its_share(_link) THEN
       _pauses := _pauses + 1;
       IF _pauses > 500 THEN
         RAISE serialization_failure USING MESSAGE = 'switchback: too many commits are waiting for the old store',
           HINT = 'Retry the transaction.';
       END IF;
       _number := 0;
-      _ignored := pg_sleep(0.002);
+      _ignored := concat(${code}.require_none_missed(_link, _gaps), pg_sleep(0.002));
+    ELSIF NOT ${code}.is_lost(${code}.xid_in(${code}.in_slot(_number))) THEN
+      IF pg_try_advisory_xact_lock(${slotLocks}, _slot::integer) THEN
+        EXIT WHEN NOT ${code}.is_lost(${code}.xid_in(${code}.in_slot(_number)));
+      END IF;
     END IF;
   END LOOP;
-  WHILE ${code}.in_slot(_link, 0) < _number LOOP
-    _ignored := ${code}.count_up(${code}.slot(_link, 0), 1);
+  WHILE ${code}.in_slot(0) < _number LOOP
+    _ignored := ${code}.count_up(${code}.slot(0), 1);
   END LOOP;
-  _ignored := ${code}.require_none_lost_beside(_link, _gaps);
   _ignored := ${code}.require_none_missed(_link, _gaps);
-  _ignored := concat(set_config(${sealedIn}, _slot::oid::text, true), setval(_slot, _xid));
+  _ignored := concat(set_config(${sealedIn}, _slot::oid::text, true), setval(_slot, ${code}.slot_entry(_xid, _link, _is_apart)));
 END $switchback$;
 
--- After the old store's no, and before the rollback. Any role can make that setting, but only a seal leaves its own xid
--- in a slot.
+-- Lowers the count after a burst. It holds the count's lock and those of the slots that it gives up, so whoever has a
+-- slot above the new count takes it afterwards, and raises the count again. It leaves room, so as to run seldom.
+CREATE FUNCTION ${code}.give_up_idle_slots() RETURNS void LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _count integer := ${code}.in_slot(0);
+  _wanted integer := 2;
+BEGIN
+  IF _count <= 2 * _wanted OR current_setting('transaction_read_only')::boolean THEN
+    RETURN;
+  END IF;
+  SELECT _wanted + coalesce(max(n), 0) INTO _wanted FROM generate_series(1, _count) n, ${code}.xid_in(${code}.in_slot(n)) xid
+  WHERE xid <> 0 AND (${code}.status_of(abs(xid)) = 'in progress' OR ${code}.is_lost(xid));
+  IF _count <= 2 * _wanted OR NOT pg_try_advisory_xact_lock(${slotLocks}, ${code}.slot(0)::integer) THEN
+    RETURN;
+  END IF;
+  _count := ${code}.in_slot(0);
+  WHILE _count > _wanted LOOP
+    EXIT WHEN NOT pg_try_advisory_xact_lock(${slotLocks}, ${code}.slot(_count)::integer);
+    EXIT WHEN ${code}.is_lost(${code}.xid_in(${code}.in_slot(_count)));
+    _count := _count - 1;
+  END LOOP;
+  -- Seals may wait for these locks, and a restart voids every slot.
+  PERFORM set_config('synchronous_commit', 'off', true), setval(${code}.slot(0), _count);
+END $switchback$;
+
+-- The slot of this transaction, if it is sealed. Any role can make that setting, but only a seal leaves its own xid in a slot.
+CREATE FUNCTION ${code}.own_slot() RETURNS regclass LANGUAGE plpgsql AS $switchback$
+BEGIN
+  RETURN (
+    SELECT c.oid FROM pg_class c JOIN pg_locks l ON (l.classid, l.objid, l.objsubid) = (${slotLocks}, c.oid, 2)
+    WHERE c.oid = nullif(current_setting(${sealedIn}, true), '')::oid AND c.relnamespace = ${moveName}::regnamespace
+      AND c.relname ~ '^slot_[1-9]\d*$' AND l.pid = pg_backend_pid() AND l.mode = 'ExclusiveLock'
+      AND NOT ${code}.is_lost(${code}.xid_in(pg_sequence_last_value(c.oid))));
+END $switchback$;
+
+-- After the old store's no, and before the rollback.
 CREATE FUNCTION ${code}.unseal() RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
-  PERFORM setval(c.oid, 0) FROM pg_class c
-    JOIN pg_locks l ON (l.classid, l.objid, l.objsubid) = (${slotLocks}, c.oid, 2)
-  WHERE c.oid = nullif(current_setting(${sealedIn}, true), '')::oid AND c.relnamespace = ${moveName}::regnamespace
-    AND starts_with(c.relname, 'slot_') AND NOT c.relname ~ '_0$' AND l.pid = pg_backend_pid()
-    AND NOT ${code}.is_lost(pg_sequence_last_value(c.oid));
+  PERFORM setval(${code}.own_slot(), 0);
 END $switchback$;
 
 -- The link is closed and reconciled, so it has every commit that the old store has. One that was lost has come without its NOTIFYs.
+-- A slot that names it and is not lost may be going to another link's seal.
 CREATE FUNCTION ${code}.empty_slots(_link integer) RETURNS void LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _held record;
 BEGIN
-  PERFORM nextval(${gapsName}) FROM generate_series(1, ${code}.in_slot(_link, 0)::integer) n WHERE ${code}.is_lost(${code}.in_slot(_link, n));
-  PERFORM setval(${code}.slot(_link, n), 0) FROM generate_series(1, ${code}.in_slot(_link, 0)::integer) n
-  WHERE ${code}.slot(_link, n) IS NOT NULL;
+  PERFORM nextval(${gapsName}) FROM ${code}.slots_of(_link) WHERE ${code}.is_lost(xid);
+  FOR _held IN SELECT * FROM ${code}.slots_of(_link) WHERE xid > 0 AND ${code}.status_of(xid) <> 'committed' LOOP
+    PERFORM pg_advisory_xact_lock(${slotLocks}, ${code}.slot(_held.number)::integer);
+    PERFORM setval(${code}.slot(number), 0) FROM ${code}.slots_of(_link) WHERE (number, xid) = (_held.number, _held.xid);
+  END LOOP;
 END $switchback$;
 
 -- The name has the holder's process, which a prepared transaction outlives, and for how long that may be silent.
@@ -160,14 +215,19 @@ END $switchback$;
 -- answers nobody until the resolver has finished it. The statement that reads must take its snapshot after this.
 CREATE FUNCTION ${code}.has_orphan(_link integer) RETURNS boolean LANGUAGE plpgsql AS $switchback$
 DECLARE
+  _entry bigint;
   _xid bigint;
   _lost boolean := false;
   _preparing boolean := false;
 BEGIN
-  FOR _number IN 1 .. ${code}.in_slot(_link, 0) LOOP
-    _xid := ${code}.in_slot(_link, _number);
+  FOR _number IN 1 .. ${code}.in_slot(0) LOOP
+    _entry := ${code}.in_slot(_number);
+    CONTINUE WHEN ${code}.link_in(_entry) <> _link;
+    _xid := ${code}.xid_in(_entry);
+    IF ${code}.keeps_locks(_entry) THEN
+      _lost := _lost OR ${code}.status_of(_xid) IN ('in progress', 'aborted') IS TRUE;
     -- None from there on has ended. One from before a dump may not even have begun, and is an error to ask about.
-    IF abs(_xid) >= pg_snapshot_xmax(pg_current_snapshot())::text::bigint THEN
+    ELSIF abs(_xid) >= pg_snapshot_xmax(pg_current_snapshot())::text::bigint THEN
       _preparing := _preparing OR _xid < 0;
     ELSIF _xid < 0 THEN
       _preparing := _preparing OR pg_xact_status((-_xid)::text::xid8) IS NOT DISTINCT FROM 'in progress';
@@ -191,47 +251,55 @@ CREATE FUNCTION ${code}.require_no_orphan(_link integer) RETURNS void LANGUAGE p
 SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $switchback$
 BEGIN
   IF ${code}.has_orphan(_link) THEN
-    RAISE serialization_failure USING MESSAGE = 'switchback: an earlier commit is in doubt',
-      HINT = 'Retry the transaction.';
+    PERFORM ${code}.refuse_for_doubt();
   END IF;
 END $switchback$;
 
 -- Those that are sealed and have not ended, and the lost ones, which during a readmit are left to that. A transaction
 -- goes from its slot to the prepared ones, so they are read in that order.
-CREATE FUNCTION ${code}.unfinished(_link integer)
+CREATE FUNCTION ${code}.in_flight(_link integer)
 RETURNS TABLE (run bigint, xid bigint, state text, millis bigint, slot integer) LANGUAGE plpgsql AS $switchback$
 DECLARE
   _run bigint;
   _reconciling boolean;
+  _numbers integer[];
+  _keeping boolean[];
   _xids bigint[];
 BEGIN
   SELECT admitted_at, reconciling INTO _run, _reconciling FROM ${move}.links
   WHERE link = _link AND EXISTS (SELECT FROM ${code}.valid_fences WHERE link = _link AND NOT alone);
   IF NOT _reconciling THEN
-    _xids := ARRAY(SELECT ${code}.in_slot(_link, n) FROM generate_series(1, ${code}.in_slot(_link, 0)::integer) n);
+    SELECT array_agg(s.number), array_agg(s.xid), array_agg(s.keeps_locks) INTO _numbers, _xids, _keeping FROM ${code}.slots_of(_link) s;
   END IF;
   RETURN QUERY
     WITH prepared AS (SELECT * FROM ${code}.prepared(_link)),
     slotted AS MATERIALIZED (
-      SELECT s.*, ${code}.status_of(abs(s.xid)) AS status FROM unnest(_xids) WITH ORDINALITY s(xid, n)
-      WHERE s.xid <> 0)
+      SELECT s.*, ${code}.status_of(abs(s.xid)) AS status FROM unnest(_xids, _numbers, _keeping) s(xid, n, keeps_locks))
     SELECT p.run, p.xid, 'PREPARED', p.millis, 0 FROM prepared p
     UNION ALL
-    SELECT _run, abs(s.xid), CASE status WHEN 'aborted' THEN 'LOST' ELSE 'OPEN' END, 0, n::integer FROM slotted s
+    SELECT _run, abs(s.xid), CASE WHEN status = 'aborted' OR s.keeps_locks THEN 'LOST' ELSE 'OPEN' END, 0, n FROM slotted s
     WHERE (status = 'in progress' OR status = 'aborted' AND s.xid > 0)
       AND NOT EXISTS (SELECT FROM prepared p WHERE (p.run, p.xid) = (_run, abs(s.xid)));
 END $switchback$;
 
--- Whether it is still lost, as it then stays until this transaction ends.
+-- A resolver's look, in a transaction of its own.
+CREATE FUNCTION ${code}.unfinished(_link integer)
+RETURNS TABLE (run bigint, xid bigint, state text, millis bigint, slot integer) LANGUAGE plpgsql AS $switchback$
+BEGIN
+  RETURN QUERY SELECT * FROM ${code}.in_flight(_link);
+  PERFORM ${code}.give_up_idle_slots();
+END $switchback$;
+
+-- Whether it is still lost, as it then stays until this transaction ends. One that keeps its locks gives way to this wait.
 CREATE FUNCTION ${code}.lock_lost(_link integer, _run bigint, _xid bigint, _number integer) RETURNS boolean
 LANGUAGE plpgsql AS $switchback$
 BEGIN
   PERFORM pg_advisory_xact_lock_shared(${structureLock}), pg_advisory_xact_lock_shared(${carrierLock});
-  IF ${code}.in_slot(_link, _number) <> _xid THEN
+  IF ${code}.xid_in(${code}.in_slot(_number)) <> _xid THEN
     RETURN false;
   END IF;
-  PERFORM pg_advisory_xact_lock(${slotLocks}, ${code}.slot(_link, _number)::integer);
-  RETURN EXISTS (SELECT FROM ${code}.unfinished(_link) u
+  PERFORM pg_advisory_xact_lock(${slotLocks}, ${code}.slot(_number)::integer);
+  RETURN EXISTS (SELECT FROM ${code}.in_flight(_link) u
     WHERE (u.run, u.xid, u.slot, u.state) = (_run, _xid, _number, 'LOST'));
 END $switchback$;
 
@@ -272,7 +340,7 @@ BEGIN
     IF _rolled_forward THEN
       PERFORM nextval(${gapsName}), ${code}.turn_gate();
     END IF;
-    PERFORM setval(${code}.slot(_link, _number), 0);
+    PERFORM setval(${code}.slot(_number), 0);
   END IF;
 END $switchback$;
 
@@ -303,13 +371,37 @@ BEGIN
 END $switchback$;
 GRANT EXECUTE ON FUNCTION ${sql}.note_notifying TO PUBLIC;
 
+-- name: on_activation
+-- Up to release 0.6 each link had slots of its own. The tables are locked, so only lost commits are left in those. They stay
+-- as they are, for calls that are still running the earlier functions.
+DO $switchback$
+DECLARE
+  _entry bigint;
+BEGIN
+  IF to_regprocedure(${oldCodeName} || '.in_slot(integer, integer)') IS NULL OR to_regproc(${codeName} || '.slot_entry') IS NULL THEN
+    RETURN;
+  END IF;
+  FOR _entry IN
+    WITH earlier AS MATERIALIZED (
+      SELECT oid, split_part(relname, '_', 2)::integer AS link FROM pg_class
+      WHERE relnamespace = ${moveName}::regnamespace AND relname ~ '^slot_\d+_[1-9]\d*$')
+    SELECT ${code}.slot_entry(xid, link, false) FROM earlier, pg_sequence_last_value(oid) xid WHERE ${code}.is_lost(xid)
+  LOOP
+    IF setval(${code}.slot(${code}.count_up(${code}.slot(0), 1)::integer), _entry) IS NULL THEN
+      RAISE SQLSTATE 'SB503' USING MESSAGE = 'too many commits are in doubt for the functions to be replaced';
+    END IF;
+  END LOOP;
+END $switchback$;
+
 -- name: look
 -- The function takes its snapshots later than this statement, and so the fences are read by another.
 SELECT run, xid, state, millis, slot, ${runOfServer} FROM ${code}.unfinished(?)
 
 -- name: fences
 SELECT admitted_at, ARRAY(SELECT epoch FROM ${code}.valid_fences f WHERE f.link = l.link ORDER BY bucket),
-       coalesce(pg_sequence_last_value(to_regclass(${moveName} || '.gaps')), 0), ${listenersDue}
+       coalesce(pg_sequence_last_value(to_regclass(${moveName} || '.gaps')), 0), ${listenersDue},
+       (SELECT note & 1023 FROM pg_sequence_last_value(to_regclass(${moveName} || '.held_up')) note
+        WHERE note >> 10 > extract(epoch FROM clock_timestamp()) - 10 AND note & 1023 <> l.link)
 FROM ${move}.links l WHERE link = ?
 
 -- name: run_of_server

@@ -113,7 +113,7 @@ checks(level, "check", message, fix) AS (
          'max_prepared_transactions is 0, so between a move''s cutover and its contract this store refuses a write that is SERIALIZABLE or also writes other tables',
          'set it to max_connections, here and on the standbys, and restart them'
   FROM defaults WHERE name = 'max_prepared_transactions' AND value = '0'
-    AND EXISTS (SELECT FROM pg_class WHERE relname ~ '^slot_\d+_0$' AND relnamespace::regnamespace::text ~ '^"?switchbackmv_')
+    AND EXISTS (SELECT FROM pg_class WHERE relname ~ '^slot_(\d+_)?0$' AND relnamespace::regnamespace::text ~ '^"?switchbackmv_')
   UNION ALL
   SELECT DISTINCT 'failure', 'prepared_right', format('%s cannot finish a transaction that %I has prepared for a move', me, owner),
          format('GRANT %I TO %s', owner, me)

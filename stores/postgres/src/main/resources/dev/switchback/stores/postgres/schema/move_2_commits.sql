@@ -16,17 +16,5 @@ CREATE TABLE ${move}.port_writers (role name, serializable boolean, PRIMARY KEY 
 CREATE TABLE ${move}.pass (pass text PRIMARY KEY);
 INSERT INTO ${move}.pass VALUES (md5(gen_random_uuid()::text || gen_random_uuid()::text));
 
--- These outlive a rollback and are seen past every snapshot, which no table can offer. See move_slots.sql.
+-- A sequence outlives a rollback and is seen past every snapshot, which no table can offer. See move_slots.sql.
 CREATE SEQUENCE ${move}.gaps;
-DO $switchback$
-DECLARE
-  _name text;
-BEGIN
-  FOR _name IN
-    SELECT concat('slot_', link, '_', n)
-    FROM ${move}.move, ${move}.links, generate_series(0, greatest(16, 64 / (SELECT count(*) FROM ${move}.links))) n
-    WHERE NOT is_old
-  LOOP
-    EXECUTE format('CREATE SEQUENCE %s.%I MINVALUE -9223372036854775807 START 1', ${moveName}, _name);
-  END LOOP;
-END $switchback$;

@@ -64,7 +64,8 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
                 + "\n"
                 + names.template()
                         .with("earlierBacklogs", Sql.literal(names.oldCode() + ".backlogs"))
-                        .render("move/move_deposits#on_activation");
+                        .render("move/move_deposits#on_activation")
+                + "\n" + names.template().render("move/move_slots#on_activation");
     }
 
     public String fences() {
@@ -134,7 +135,6 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
                 .with("reachedCode", Sql.literal(OtherMoves.CODE))
                 .with("movesWhole", WholeDatabase.isHeldBy(blueprint.old().layout()))
                 .with("isGroup", blueprint.isOfAGroup())
-                .with("ownLinks", Sql.list(move.ownLinks(), String::valueOf))
                 .with(
                         "landLone",
                         blueprint.isOfAGroup() ? "false" : template().fill("${code}.land_lone(_link, _parcel)"))
@@ -159,7 +159,7 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
                 + "\n" + template.render("move/move_held_back#functions")
                 + "\n" + template.render("move/move_hushing#functions")
                 + "\n" + template.render("move/move_riders#functions")
-                + "\n" + CommitCode.functions(template)
+                + "\n" + CommitCode.functions(template, blueprint, move.ownLinks())
                 + "\n" + template.with("everyRow", records.everyRow()).render("move/move_partitions#functions");
     }
 

@@ -1,0 +1,28 @@
+package dev.switchback.agent.worker;
+
+import java.time.Duration;
+import java.util.function.LongSupplier;
+
+/** The looks that an agent's shards and links share, so that a server which has many links is not kept busy with those alone. */
+public final class LookBudget {
+    /** Twenty a second are enough for four workers at their usual pace. */
+    private static final Duration FOR_A_LOOK = Duration.ofMillis(50);
+
+    private static final Duration MOST_DEBT = Duration.ofSeconds(2);
+
+    private final LongSupplier clockNanos;
+    private long spentUntilNanos;
+
+    public LookBudget(LongSupplier clockNanos) {
+        this.clockNanos = clockNanos;
+        this.spentUntilNanos = clockNanos.getAsLong();
+    }
+
+    /** Counts a look, and says how long its worker should rest before one that nobody asks for. */
+    synchronized Duration spend() {
+        long now = clockNanos.getAsLong();
+        long debt = Math.min(Math.max(spentUntilNanos - now, 0) + FOR_A_LOOK.toNanos(), MOST_DEBT.toNanos());
+        spentUntilNanos = now + debt;
+        return Duration.ofNanos(debt);
+    }
+}

@@ -1,0 +1,222 @@
+package dev.switchback.stores.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.data.Operation.Kind;
+import dev.switchback.protocol.spec.Placement;
+import dev.switchback.stores.api.Authority;
+import dev.switchback.stores.api.LockAttempt;
+import dev.switchback.stores.api.Seals;
+import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Two old shards are cut over to one server: even ids are of link 0, and odd ones of link 1. With no agent, a lost commit stays in doubt. */
+class SharedSlotsTest {
+    private static final SqlTemplate NAMES = Names.of(Fixtures.DATASET).template();
+
+    private MoveRig rig;
+    private Database next;
+
+    private static String schema(int id) {
+        return """
+            CREATE TABLE people (id integer PRIMARY KEY, mail text, n integer, boss integer);
+            CREATE TABLE pets (owner integer REFERENCES people ON DELETE CASCADE, name text, PRIMARY KEY (owner, name));
+            INSERT INTO people VALUES (%d, 'm%<d', 0);""".formatted(id);
+    }
+
+    private void cutOver(String more) throws SQLException {
+        rig = new MoveRig(
+                Stream.of(2, 1).map(id -> schema(id) + more).toList(),
+                Json.MAPPER.readTree("{\"people\": [\"id\"], \"pets\": [\"owner\"]}"),
+                new Placement("id", Placement.Rule.MODULO, List.of()));
+        rig.start().fill().cutOver().stopAgent();
+        next = rig.next.getFirst();
+    }
+
+    @AfterEach
+    void close() throws SQLException {
+        rig.close();
+    }
+
+    @Test
+    void aCommitWithNoDecisionKeepsItsLocksAndStopsJustThoseWhoNeedThem() throws Exception {
+        cutOver("ALTER TABLE people ADD UNIQUE (mail)");
+        try (HeldSession undecided = rig.begin(
+                        "UPDATE people SET mail = 'taken' WHERE id = 2; INSERT INTO pets VALUES (2, 'rex')")
+                .seal()) {
+            undecided.land();
+            CompletableFuture<Void> keeping = CompletableFuture.runAsync(
+                    () -> assertThatThrownBy(() -> undecided.run(NAMES.fill("SELECT ${sql}.keep_locks()")))
+                            .hasFieldOrPropertyWithValue("SQLState", "40001"),
+                    Thread::startVirtualThread);
+            awaitDoubt(0);
+
+            write(
+                    "SELECT FROM people WHERE id = 1 FOR UPDATE; INSERT INTO people VALUES (3, 'free'); INSERT INTO pets VALUES (3, 'tom')");
+            assertHeldUp("INSERT INTO people VALUES (4)");
+            assertThatThrownBy(() -> write("SET LOCAL lock_timeout = 200; INSERT INTO people VALUES (5, 'taken')"))
+                    .hasFieldOrPropertyWithValue("SQLState", "55P03");
+
+            rig.startAgent().awaitUntil(() -> seals(0).look().transactions().isEmpty());
+            keeping.join();
+        }
+        assertThat(next.texts("SELECT name FROM pets ORDER BY 1")).containsExactly("rex", "tom");
+    }
+
+    @Test
+    void soDoesARoutedOneAfterItsAgentHasLeftUntilAStepNeedsTheServer() throws SQLException {
+        cutOver("");
+        Authority leaving = rig.holding(held -> {
+            held.leaveInDoubt();
+            throw new StoreException(StoreException.Kind.LOST, "outcome_unknown", "silence", null);
+        });
+        assertThatThrownBy(() -> leaving.write(
+                        List.of(rig.operation(Kind.PATCH, List.of("2"), "{\"n\": 1}")), Duration.ofSeconds(20)))
+                .hasMessage("silence");
+        awaitDoubt(0);
+        String locking = "SELECT FROM people WHERE id = 1 FOR UPDATE; UPDATE people SET n = n + 1 WHERE id = 1";
+        write(locking);
+
+        rig.side(1, false)
+                .fences()
+                .hold(new LockAttempt(0, Duration.ofSeconds(30)))
+                .close();
+
+        assertHeldUp(locking);
+    }
+
+    @Test
+    void aLostCommitHoldsUpItsLinkAndWhoeverMayHaveWaitedForIt() throws SQLException {
+        cutOver("");
+        rig.lose("UPDATE people SET n = 1 WHERE id = 2");
+
+        write("UPDATE people SET n = 5 WHERE id = 1; INSERT INTO people VALUES (3)");
+        write("DELETE FROM people WHERE id = 3");
+        assertThat(seals(1).look().heldUpBy()).isEmpty();
+        assertHeldUp("INSERT INTO people VALUES (4)");
+        for (String waiting : List.of(
+                "SELECT FROM people WHERE id = 2 FOR UPDATE",
+                "SELECT pg_advisory_xact_lock(7)",
+                "LOCK pets IN SHARE MODE")) {
+            assertHeldUp(waiting + "; UPDATE people SET n = 6 WHERE id = 1");
+        }
+        assertThat(seals(1).look().heldUpBy()).hasValue(0);
+
+        rig.startAgent().awaitUntil(() -> seals(0).look().transactions().isEmpty());
+        assertThat(next.texts("SELECT n FROM people ORDER BY id")).containsExactly("5", "1");
+    }
+
+    @Test
+    void oneThatHadLockedMoreThanItWroteHoldsUpAllButRoutedWrites() throws SQLException {
+        cutOver("");
+        rig.lose("SELECT FROM people WHERE id = 1 FOR UPDATE; UPDATE people SET n = 1 WHERE id = 1");
+        refuseToDecide(rig.oldShards.getLast());
+
+        rig.startAgent().awaitRoutes();
+        Rig.served(rig.send(Kind.PATCH, "2", "{\"n\": 7, \"pets\": [{\"name\": \"rex\"}]}"));
+
+        assertThat(rig.old.texts("SELECT name FROM pets")).containsExactly("rex");
+        assertHeldUp("UPDATE people SET n = 5 WHERE id = 2");
+        // Each link says so, in words of its own.
+        rig.awaitWaiting(" commit");
+    }
+
+    @Test
+    void nobodyTakesItsUniqueValueOrDeletesWhatItRefersTo() throws SQLException {
+        cutOver("ALTER TABLE people ADD UNIQUE (mail), ADD FOREIGN KEY (boss) REFERENCES people ON DELETE CASCADE");
+        rig.lose("UPDATE people SET mail = 'taken' WHERE id = 2");
+
+        assertHeldUp("UPDATE people SET mail = 'taken' WHERE id = 1");
+        assertHeldUp("INSERT INTO people VALUES (3, 'taken')");
+        assertHeldUp("DELETE FROM people WHERE id = 1");
+        write("UPDATE people SET n = 5 WHERE id = 1");
+    }
+
+    @Test
+    void aBurstLeavesLaterCommitsNoMoreSlotsToReadAndNoLinkTakesThemAll() throws SQLException {
+        cutOver("");
+        List<HeldSession> burst = new ArrayList<>();
+        for (int id = 4; burst.size() < 32; id += 2) {
+            // A sealed transaction is ended after 4 s of silence.
+            burst.add(rig.begin("INSERT INTO people VALUES (" + id + ")")
+                    .seal()
+                    .run("SET LOCAL idle_in_transaction_session_timeout = 0"));
+        }
+        assertHeldUp("INSERT INTO people VALUES (1000)");
+        write("INSERT INTO people VALUES (3)");
+        burst.removeLast().close();
+        for (HeldSession each : burst) {
+            try (each) {
+                each.end(each.land());
+            }
+        }
+
+        Seals.Unfinished lost = seals(0).look().transactions().getFirst();
+        assertThat(slotsInUse()).isGreaterThanOrEqualTo(32);
+        seals(0).release(lost, false);
+        seals(1).look();
+
+        assertThat(slotsInUse()).isEqualTo(2);
+        write("INSERT INTO people VALUES (1000)");
+    }
+
+    @Test
+    void aCommitThatWasLostUnderTheLastReleaseIsRolledForwardAfterTheUpgrade() throws SQLException {
+        cutOver("");
+        rig.lose("UPDATE people SET n = 1 WHERE id = 2");
+        next.alter(NAMES.fill("""
+                CREATE SEQUENCE ${move}.slot_0_3;
+                SELECT setval(${moveName} || '.slot_0_3', xid), setval(${code}.slot(number), 0) FROM ${code}.slots_of(0) WHERE ${code}.is_lost(xid);
+                CREATE FUNCTION ${code}.in_slot(integer, integer) RETURNS bigint RETURN 0;
+                COMMENT ON SCHEMA ${code} IS '{"format": 6}'"""));
+
+        assertThat(seals(0).look().transactions()).isEmpty();
+
+        rig.side(0, false).refit(rig.orders(), new LockAttempt(0, Duration.ofSeconds(5)));
+
+        assertHeldUp("UPDATE people SET n = 5 WHERE id = 2");
+        rig.startAgent().awaitUntil(() -> seals(0).look().transactions().isEmpty());
+        assertThat(next.texts("SELECT n FROM people WHERE id = 2")).containsExactly("1");
+    }
+
+    /** To the resolver, that old shard is then as good as down. */
+    private static void refuseToDecide(Database shard) throws SQLException {
+        shard.alter(NAMES.fill("""
+                CREATE FUNCTION silent() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE io_error; END';
+                CREATE TRIGGER silent BEFORE INSERT ON ${move}.decisions EXECUTE FUNCTION silent()"""));
+    }
+
+    private void awaitDoubt(int link) {
+        while (seals(link).look().transactions().stream().noneMatch(each -> each.state() == Seals.State.LOST)) {
+            Thread.onSpinWait();
+        }
+    }
+
+    private int slotsInUse() throws SQLException {
+        return Integer.parseInt(
+                next.texts(NAMES.fill("SELECT ${code}.in_slot(0)")).getFirst());
+    }
+
+    private Seals seals(int link) {
+        return rig.side(link, false).seals();
+    }
+
+    private void assertHeldUp(String sql) {
+        assertThatThrownBy(() -> write(sql), sql).hasFieldOrPropertyWithValue("SQLState", "40001");
+    }
+
+    private void write(String sql) throws SQLException {
+        Rig.served(rig.wrapped(sql));
+    }
+}
