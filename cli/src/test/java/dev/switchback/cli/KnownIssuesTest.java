@@ -30,7 +30,7 @@ class KnownIssuesTest {
     private static Set<String> expectedToFail() throws IOException {
         Set<String> tests = new TreeSet<>();
         Files.walkFileTree(Path.of("..").toRealPath(), new SimpleFileVisitor<>() {
-            /** Other suites write and delete files in these meanwhile. */
+            // Other suites write and delete files in these meanwhile.
             @Override
             public FileVisitResult preVisitDirectory(Path folder, BasicFileAttributes attributes) {
                 return Set.of("target", ".cache", ".git").contains(String.valueOf(folder.getFileName()))
