@@ -20,6 +20,7 @@ class RulesAcrossShardsTest {
     private static final String SCHEMA = """
             CREATE TABLE people (id int PRIMARY KEY, boss int CONSTRAINT led REFERENCES people, mail text, desk int CONSTRAINT seated UNIQUE,
               badge serial CONSTRAINT numbered UNIQUE, CONSTRAINT own UNIQUE (desk, id));
+            COMMENT ON SEQUENCE public.people_badge_seq IS 'switchback: any value will do';
             CREATE UNIQUE INDEX by_mail ON people (lower(mail)); INSERT INTO people VALUES (1, 1, 'a', 1), (2, 1, 'b', 2)""";
 
     private static final JsonNode WITHOUT_MAILS_RULE = Json.MAPPER.readTree("""
