@@ -118,6 +118,7 @@ final class Operator {
         // These disks are doubted for changes past our triggers, and for marks. The checks of the history see any lost
         // write.
         if (String.valueOf(status).contains("--accept-disks")) {
+            Violation.unless(world.restores() > 0, "the doubt of a disk", "no disk was restored: " + status);
             return new Command.AcceptDisks(NAME);
         }
         if (needsStatement(status)) {
