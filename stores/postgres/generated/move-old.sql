@@ -13,11 +13,11 @@ CREATE SCHEMA switchback_leave_requests;
 
 CREATE SCHEMA switchbackex_leave_requests;
 
-COMMENT ON SCHEMA switchbackex_leave_requests IS '{"format":6,"amendment":0,"rules_owed":false,"values_owed":false,"of_earlier_release":false}';
+COMMENT ON SCHEMA switchbackex_leave_requests IS '{"format":7,"amendment":0,"rules_owed":false,"values_owed":false,"of_earlier_release":false}';
 
 CREATE SCHEMA switchbackfn_leave_requests;
 
-COMMENT ON SCHEMA switchbackfn_leave_requests IS '{"format":6,"amendment":0,"rules_owed":false,"values_owed":false,"of_earlier_release":false}';
+COMMENT ON SCHEMA switchbackfn_leave_requests IS '{"format":7,"amendment":0,"rules_owed":false,"values_owed":false,"of_earlier_release":false}';
 
 CREATE SCHEMA switchbackgate_leave_requests_xxxxxxx;
 
@@ -103,6 +103,12 @@ CREATE TYPE switchbackfn_leave_requests.item AS (
 	unfit boolean
 );
 
+CREATE TYPE switchbackfn_leave_requests.offer AS (
+	report bigint[],
+	low bigint[],
+	high bigint[]
+);
+
 CREATE TYPE switchbackfn_leave_requests.operation AS (
 	k1 bigint,
 	k2 bigint,
@@ -127,6 +133,11 @@ CREATE TYPE switchbackfn_leave_requests.parcel AS (
 	units text,
 	sequences text,
 	settled text
+);
+
+CREATE TYPE switchbackfn_leave_requests.passing AS (
+	note bigint[],
+	uncalled text[]
 );
 
 CREATE TYPE switchbackfn_leave_requests.progress AS (
@@ -184,14 +195,6 @@ CREATE TYPE switchbackfn_leave_requests.sealing AS (
 	parcel bytea
 );
 
-CREATE TYPE switchbackfn_leave_requests.shift AS (
-	name text,
-	lowest bigint,
-	highest bigint,
-	place bigint,
-	called boolean
-);
-
 CREATE TYPE switchbackfn_leave_requests.shown AS (
 	employee_id bigint,
 	id bigint,
@@ -239,9 +242,34 @@ CREATE TYPE switchbackfn_leave_requests.written AS (
 CREATE DOMAIN switchbacksql_leave_requests.latch AS boolean
 	CONSTRAINT xxxxxxx CHECK (true);
 
+CREATE FUNCTION switchback_leave_requests.if_watched(_fences regclass, _armed_by text) RETURNS regclass
+    LANGUAGE plpgsql IMMUTABLE
+    AS $$
+BEGIN
+  RETURN CASE WHEN "switchback_leave_requests".is_watched_now(_fences, _armed_by) THEN _fences END;
+END $$;
+
 CREATE FUNCTION switchback_leave_requests.is_at_home(token text) RETURNS boolean
     LANGUAGE sql STABLE
-    AS $$SELECT '"switchback_leave_requests".boot'::pg_catalog.regclass::pg_catalog.oid OPERATOR(pg_catalog.=) 17009::pg_catalog.oid AND token OPERATOR(pg_catalog.<>) '' AND pg_catalog.starts_with(pg_catalog.pg_relation_filepath('"switchback_leave_requests".boot'), 'base/13573/')$$;
+    AS $$SELECT '"switchback_leave_requests".boot'::pg_catalog.regclass::pg_catalog.oid OPERATOR(pg_catalog.=) 17023::pg_catalog.oid AND token OPERATOR(pg_catalog.<>) '' AND pg_catalog.starts_with(pg_catalog.pg_relation_filepath("switchback_leave_requests".if_watched('"switchback_leave_requests".fences', '746')), 'base/13573/') IS TRUE$$;
+
+CREATE FUNCTION switchback_leave_requests.is_watched_now(_fences regclass, _armed_by text) RETURNS boolean
+    LANGUAGE plpgsql
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    AS $$
+DECLARE
+  _near bigint := pg_snapshot_xmax(pg_current_snapshot())::text;
+  _seen record;
+  _is_replaced boolean;
+BEGIN
+  SELECT xmin, xmax::text::bigint INTO _seen FROM pg_trigger WHERE (tgrelid, tgname) = (_fences, 'emptied');
+  IF current_setting('transaction_isolation') LIKE 'read%committed' OR NOT FOUND THEN
+    RETURN coalesce(_seen.xmin::text = _armed_by, current_setting('transaction_isolation') NOT LIKE 'read%committed');
+  END IF;
+  -- The id with its epoch.
+  _is_replaced := CASE WHEN _seen.xmax <> 0 THEN pg_xact_status((_near + (_seen.xmax - _near)::bit(32)::integer)::text::xid8) END = 'committed';
+  RETURN CASE WHEN _is_replaced THEN age(_armed_by::xid) < age(_seen.xmin) ELSE _seen.xmin::text = _armed_by END;
+END $$;
 
 CREATE FUNCTION switchback_leave_requests.leave_home() RETURNS trigger
     LANGUAGE plpgsql SECURITY DEFINER
@@ -257,7 +285,8 @@ CREATE FUNCTION switchback_leave_requests.require_shard(_number integer, _store 
     AS $$
 BEGIN
   IF _number <> 0 OR _store <> 'main' THEN
-    RAISE SQLSTATE 'SB400' USING MESSAGE = 'this is the database of ' || 'main-0' || ', not of ' || _store || '-' || _number;
+    RAISE SQLSTATE 'SB400' USING MESSAGE = 'this is the database of ' || 'main-0' || ', not of ' || _store || '-' || _number,
+      HINT = 'Send each row to the shard that its placement names, and see that this connection leads there.';
   END IF;
   RETURN true;
 END $$;
@@ -400,33 +429,6 @@ BEGIN
   RETURN "switchbackfn_leave_requests".raise_horizon(_link, _epochs, _counters);
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.advance_sequences(_past bigint[]) RETURNS void
-    LANGUAGE plpgsql
-    AS $_$
-DECLARE
-  _name text;
-  _value bigint;
-  _step bigint;
-  _targets bigint[];
-BEGIN
-  IF NOT true THEN
-    _targets := "switchbackfn_leave_requests".with_unreported(_past);
-  ELSE
-    _targets := "switchbackfn_leave_requests".with_untold(_past);
-  END IF;
-  FOR _name, _value IN
-    SELECT name, target FROM unnest(ARRAY['public.leave_requests_id_seq']::text[], _past, _targets) s(name, known, target)
-    WHERE known IS NOT NULL AND (pg_sequence_last_value(name::regclass) >= known) IS NOT TRUE
-      AND name NOT IN (SELECT name FROM "switchbackfn_leave_requests".borrowed)
-  LOOP
-    _step := (SELECT seqincrement FROM pg_sequence WHERE seqrelid = _name::regclass);
-    -- This changes nothing, but keeps nextval out between our read and our write.
-    EXECUTE format('ALTER SEQUENCE %s INCREMENT %s', _name, _step);
-    EXECUTE format(-- For format(), of a sequence, a value and its increment. In whole steps, so that a shard keeps to its own share of the values.
-'SELECT setval(%L, last_value + (%s - last_value + %3$s - 1) / %3$s * %3$s) FROM %1$s WHERE (last_value, is_called) < (%2$s, true)', _name, _value, _step);
-  END LOOP;
-END $_$;
-
 CREATE FUNCTION switchbackfn_leave_requests.agree(_keys json) RETURNS void
     LANGUAGE plpgsql
     AS $$
@@ -435,6 +437,14 @@ BEGIN
   DELETE FROM "switchbackfn_leave_requests".agreed WHERE (holder, kind, name) IN (SELECT * FROM json_to_recordset(_keys) k(holder text, kind text, name text));
   INSERT INTO "switchbackfn_leave_requests".agreed SELECT * FROM "switchbackfn_leave_requests".facts()
   WHERE definition IS NOT NULL AND (holder, kind, name) IN (SELECT * FROM json_to_recordset(_keys) k(holder text, kind text, name text));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.ahead_of(_name text, _value bigint, _steps numeric) RETURNS bigint
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN (SELECT _value + seqincrement * trunc(least(_steps, greatest(least(seqmax, most) - greatest(_value, 0), 0) / 256 / seqincrement))
+          FROM pg_sequence, (SELECT (ARRAY[9223372036854775807]::bigint[])[array_position(ARRAY['public.leave_requests_id_seq']::text[], _name)]) l(most) WHERE seqrelid = _name::regclass);
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.altered_relation() RETURNS text
@@ -464,6 +474,24 @@ CREATE FUNCTION switchbackfn_leave_requests.amendment() RETURNS integer
     LANGUAGE sql STABLE
     AS $$SELECT 0$$;
 
+CREATE FUNCTION switchbackfn_leave_requests.are_tried_again(_link integer, _keys switchbackfn_leave_requests.key[]) RETURNS boolean
+    LANGUAGE plpgsql STABLE
+    AS $$
+#variable_conflict use_column
+BEGIN
+  RETURN (SELECT reconciling FROM "switchbackmv_leave_requests".links WHERE link = _link)
+     AND NOT EXISTS (SELECT FROM unnest(_keys) k, LATERAL (SELECT FROM "switchbackmv_leave_requests".misfits t WHERE t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) m);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.as_json_or_text(_record switchbackfn_leave_requests.record) RETURNS json
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN to_json(_record);
+EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error OR internal_error OR feature_not_supported THEN
+  RETURN json_build_object('its text', _record::text);
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.as_jsonb(_value anyelement) RETURNS jsonb
     LANGUAGE plpgsql STABLE
     AS $$
@@ -474,11 +502,20 @@ EXCEPTION WHEN untranslatable_character OR invalid_text_representation THEN
                         E'\\\\u0000|\\\\ud[89ab]..(?!\\\\ud[c-f])|(?<!\\\\ud[89ab]..)\\\\ud[c-f]..', E'\\\\ufffd', 'gi');
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.as_last_shown(_value anyelement) RETURNS jsonb
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN "switchbackfn_leave_requests".as_jsonb(_value);
+EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error OR internal_error OR feature_not_supported THEN
+  RETURN NULL;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.as_legible(_record switchbackfn_leave_requests.record) RETURNS jsonb
     LANGUAGE plpgsql STABLE
     AS $$
 BEGIN
-  RETURN to_jsonb(_record);
+  RETURN "switchbackfn_leave_requests".as_json_or_text(_record);
 EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error THEN
   RETURN NULL;
 END $$;
@@ -569,7 +606,7 @@ CREATE FUNCTION switchbackfn_leave_requests.awaits_riders(_link integer) RETURNS
     LANGUAGE plpgsql STABLE
     AS $$
 BEGIN
-  RETURN 1 > 1 AND EXISTS (SELECT FROM "switchbackmv_leave_requests".links WHERE link = _link AND doubt)
+  RETURN EXISTS (SELECT FROM "switchbackmv_leave_requests".links WHERE link = _link AND doubt)
      AND NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".heard JOIN "switchbackfn_leave_requests".running ON run = token WHERE link = _link);
 END $$;
 
@@ -603,6 +640,19 @@ BEGIN
       _keys := _keys[_fitting + 1:];
     END LOOP;
   END LOOP;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.begin_drawing(_link integer) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  IF NOT true THEN
+    RETURN;
+  END IF;
+  PERFORM "switchbackfn_leave_requests".draw_from_note('{}') WHERE NOT "switchbackfn_leave_requests".draws() OR "switchbackfn_leave_requests".noted_round() > "switchbackfn_leave_requests".round();
+  PERFORM "switchbackfn_leave_requests".return_to_blocks("switchbackfn_leave_requests".strayed(ARRAY['public.leave_requests_id_seq']::text[])) WHERE true AND NOT true;
+  UPDATE "switchbackmv_leave_requests".drawing SET low = ARRAY(SELECT coalesce(place, was) FROM unnest("switchbackfn_leave_requests".places(true), low) s(place, was)), high = NULL;
+  PERFORM "switchbackfn_leave_requests".next_round(greatest(max(epoch) % 10000000 << 32, "switchbackfn_leave_requests".noted_round())) FROM "switchbackmv_leave_requests".fences WHERE link = _link;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.begin_held(_link integer) RETURNS text
@@ -776,23 +826,12 @@ pg_catalog.has_schema_privilege(
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.blocks() RETURNS TABLE(name text, start bigint, most bigint, n bigint)
-    LANGUAGE plpgsql
+    LANGUAGE plpgsql STABLE
     AS $$
 BEGIN
-  RETURN QUERY SELECT s.name, coalesce(r.start, s.start), s."limit", s.ordinality FROM "switchbackmv_leave_requests".move m,
-    ROWS FROM (json_to_recordset(coalesce(obj_description(m.tableoid, 'pg_class'), m.structures)::json -> 'sequences') AS (name text, start bigint, "limit" bigint)) WITH ORDINALITY s
+  RETURN QUERY SELECT s.name, coalesce(r.start, s.start), s.most, s.n
+  FROM unnest(ARRAY['public.leave_requests_id_seq']::text[], ARRAY[1000000001]::bigint[], ARRAY[9223372036854775807]::bigint[]) WITH ORDINALITY s(name, start, most, n)
     LEFT JOIN "switchbackmv_leave_requests".raised_blocks r ON r.name = s.name;
-END $$;
-
-CREATE FUNCTION switchbackfn_leave_requests.borrow_sequences(_epoch bigint) RETURNS void
-    LANGUAGE plpgsql
-    AS $$
-BEGIN
-  IF "switchbackfn_leave_requests".is_closed_between(0, _epoch - 1) THEN
-    PERFORM "switchbackfn_leave_requests".shift_sequences(ARRAY(
-      SELECT ROW(name, start, start, place, called)::"switchbackfn_leave_requests".shift
-      FROM "switchbackmv_leave_requests".loans JOIN "switchbackfn_leave_requests".blocks() USING (name) WHERE lent_at = _epoch));
-  END IF;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.break_journal(_link integer) RETURNS void
@@ -890,7 +929,7 @@ BEGIN
   IF getdatabaseencoding() <> 'UTF8' AND NOT (_open[1]).alone THEN
     _ignored := "switchbackfn_leave_requests".require_unicode(_keys);
   END IF;
-  _ignored := concat("switchbackfn_leave_requests".admit_writer(_open), CASE WHEN (_open[1]).alone THEN "switchbackfn_leave_requests".note_written_alone() END);
+  _ignored := concat("switchbackfn_leave_requests".admit_writer(_open));
   IF _wrapped NOT IN ('', 'all') THEN
     IF EXISTS (SELECT FROM unnest(_open) WHERE link::text <> _wrapped AND NOT alone) THEN
       RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: the transaction began for a placement value of another shard';
@@ -930,6 +969,8 @@ CREATE FUNCTION switchbackfn_leave_requests.capture_mark(_table oid) RETURNS tex
     LANGUAGE sql STABLE
     AS $$
   SELECT string_agg(concat_ws(' ', oid, xmin, tgenabled), ',' ORDER BY oid) FROM pg_trigger WHERE tgrelid = _table AND tgname LIKE '%switchback\_%'
+    -- A landing makes that one, and drops it again before it commits.
+    AND tgname <> 'switchback_lent'
 $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.catalog_mark(_objects oid[], _words name[]) RETURNS text
@@ -999,6 +1040,17 @@ BEGIN
         'pg_aggregate', 'pg_attrdef', 'pg_attribute', 'pg_class', 'pg_constraint', 'pg_depend', 'pg_description',
         'pg_enum', 'pg_index', 'pg_inherits', 'pg_partitioned_table', 'pg_policy', 'pg_proc', 'pg_rewrite',
         'pg_sequence', 'pg_shdepend', 'pg_statistic_ext', 'pg_trigger', 'pg_type')));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.ceilings_for(_places bigint[]) RETURNS bigint[]
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RETURN ARRAY(
+    SELECT CASE WHEN place IS NULL THEN NULL WHEN pg_sequence_last_value(seqrelid) IS NULL THEN place ELSE "switchbackfn_leave_requests".ahead_of(name, place,
+      greatest(32, least(4 * (place::numeric - low), 16 * coalesce(high::numeric - low, 0)) / seqincrement)) END
+    FROM (SELECT s.* FROM "switchbackmv_leave_requests".drawing d, unnest(ARRAY['public.leave_requests_id_seq']::text[], _places, d.low, d.high) WITH ORDINALITY s(name, place, low, high, n)) s
+      JOIN pg_sequence ON seqrelid = name::regclass ORDER BY n);
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.changed_definition() RETURNS text
@@ -1289,6 +1341,29 @@ BEGIN
   END IF;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.convert_lendable() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _skipping oid[] := '{}';
+BEGIN
+  IF to_regclass('"switchback_leave_requests".skips') IS NOT NULL THEN
+    _skipping := ARRAY(SELECT coalesce(to_regclass(k.name), (SELECT seqrelid::regclass FROM pg_sequence WHERE seqrelid = k.id)) FROM "switchback_leave_requests".skips k);
+  END IF;
+  UPDATE "switchbackmv_leave_requests".drawing SET converted = ARRAY(
+    SELECT unnest(converted) UNION
+    SELECT name FROM "switchbackmv_leave_requests".links, "switchbackfn_leave_requests".values_in(peer_sequences) JOIN "switchbackfn_leave_requests".blocks() USING (name) JOIN pg_sequence ON seqrelid = name::regclass
+    WHERE seqmax = start - 1 AND value = start AND (seqrelid = ANY (_skipping)) IS NOT TRUE AND (false OR NOT -- Whether the old store may go on drawing from the sequence seqrelid: no moving column owns it, or something else names it.
+(NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, refclassid) = ('pg_class'::regclass, seqrelid, classid) AND refobjid = ANY (ARRAY['public.leave_requests']::text[]::regclass[]))
+ OR EXISTS (SELECT FROM pg_depend LEFT JOIN pg_attrdef d ON (d.tableoid, d.oid) = (classid, objid)
+            WHERE (refclassid, refobjid) = ('pg_class'::regclass, seqrelid)
+              AND (coalesce(pg_partition_root(adrelid), adrelid) = ANY (ARRAY['public.leave_requests']::text[]::regclass[])) IS NOT TRUE
+              AND (pg_identify_object(classid, objid, 0)).identity !~ '\mswitchback[a-z]*_')
+ OR EXISTS (SELECT FROM pg_proc WHERE oid >= 16384 AND pronamespace::regnamespace::text !~ '^"?switchback[a-z]*_'
+              AND (strpos(lower(prosrc), (SELECT lower(relname) FROM pg_class WHERE oid = seqrelid)) > 0
+                   OR prosrc ~* 'pg_get_serial_sequence' AND prosrc ~* 'nextval')))));
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.copy_in(_link integer, _range integer, _from text[], _ends text[], _parcel switchbackfn_leave_requests.parcel, _columns switchbackfn_leave_requests.column_values[] DEFAULT NULL::switchbackfn_leave_requests.column_values[]) RETURNS boolean
     LANGUAGE plpgsql
     SET search_path TO '$user', 'public', 'pg_temp'
@@ -1484,7 +1559,7 @@ UNION ALL (SELECT t."k1", t."k2" FROM "switchback_leave_requests".versions t WHE
   LEFT JOIN LATERAL (SELECT true FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]) LIMIT 1) r(living) ON true;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.count_up(_counter regclass, _by integer) RETURNS bigint
+CREATE FUNCTION switchbackfn_leave_requests.count_up(_counter regclass, _by bigint) RETURNS bigint
     LANGUAGE plpgsql
     SET lock_timeout TO '0'
     SET search_path TO 'pg_catalog', 'pg_temp'
@@ -1736,6 +1811,28 @@ FROM pg_class WHERE relkind = 'm') v LEFT JOIN "switchbackmv_leave_requests".ref
   ON CONFLICT (name) DO UPDATE SET writer = excluded.writer, of_old = excluded.of_old, of_new = excluded.of_new;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.draw_from_note(_uncalled text[]) RETURNS void
+    LANGUAGE plpgsql
+    SET lock_timeout TO '500ms'
+    AS $$
+BEGIN
+  UPDATE "switchbackmv_leave_requests".drawing SET rested = ARRAY(
+    SELECT greatest(was, CASE WHEN name = ANY (handed) THEN "switchbackfn_leave_requests".place_of(name::regclass) END)
+    FROM unnest(ARRAY['public.leave_requests_id_seq']::text[], rested) s(name, was), "switchbackfn_leave_requests".handed()), draws = true;
+  PERFORM CASE WHEN value < seqmin OR name = ANY (_uncalled) AND value <= most - seqincrement
+               THEN setval(seqrelid, greatest(value + seqincrement, seqmin), false) ELSE setval(seqrelid, least(value, most)) END
+  FROM (SELECT name, value, "switchbackfn_leave_requests".max_with_room(name::regclass, value) AS most
+        FROM "switchbackmv_leave_requests".links, "switchbackfn_leave_requests".values_in(peer_sequences), "switchbackfn_leave_requests".handed() WHERE name = ANY (handed) AND value IS NOT NULL OFFSET 0) s
+    JOIN pg_sequence ON seqrelid = name::regclass;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.draws() RETURNS boolean
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN (SELECT coalesce(draws, true) FROM "switchbackmv_leave_requests".drawing);
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.drift(_keys switchbackfn_leave_requests.key[], _records switchbackfn_leave_requests.record[]) RETURNS SETOF switchbackfn_leave_requests.drift
     LANGUAGE plpgsql STABLE
     AS $$
@@ -1819,9 +1916,53 @@ END $_$;
 CREATE FUNCTION switchbackfn_leave_requests.empty_slots(_link integer) RETURNS void
     LANGUAGE plpgsql
     AS $$
+DECLARE
+  _held record;
 BEGIN
-  PERFORM setval("switchbackfn_leave_requests".slot(_link, n), 0) FROM generate_series(1, "switchbackfn_leave_requests".in_slot(_link, 0)::integer) n
-  WHERE "switchbackfn_leave_requests".slot(_link, n) IS NOT NULL;
+  PERFORM nextval('"switchbackmv_leave_requests".gaps') FROM "switchbackfn_leave_requests".slots_of(_link) WHERE "switchbackfn_leave_requests".is_lost(xid);
+  FOR _held IN SELECT * FROM "switchbackfn_leave_requests".slots_of(_link) WHERE xid > 0 AND "switchbackfn_leave_requests".status_of(xid) <> 'committed' LOOP
+    PERFORM pg_advisory_xact_lock(1398227473, "switchbackfn_leave_requests".slot(_held.number)::integer);
+    PERFORM setval("switchbackfn_leave_requests".slot(number), 0) FROM "switchbackfn_leave_requests".slots_of(_link) WHERE (number, xid) = (_held.number, _held.xid);
+  END LOOP;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.end_holding_back(_link integer, _epoch bigint, _others_are_behind boolean) RETURNS boolean
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    SET lock_timeout TO '2s'
+    AS $$
+DECLARE
+  _stored boolean;
+BEGIN
+  PERFORM "switchbackfn_leave_requests".enter_as_mirror(_link, array_fill(_epoch, ARRAY[16]));
+  PERFORM "switchbackfn_leave_requests".lock_link(link) FROM (SELECT link FROM "switchbackmv_leave_requests".links WHERE reconciling ORDER BY link) l;
+  _stored := "switchbackfn_leave_requests".store_misfits_as_one(_link, true);
+  IF NOT _stored AND EXISTS (SELECT FROM "switchbackfn_leave_requests".held_back_misfits WHERE NOT clash) THEN
+    _stored := "switchbackfn_leave_requests".store_misfits_as_one(_link, false);
+  END IF;
+  IF _others_are_behind AND EXISTS (SELECT FROM "switchbackfn_leave_requests".held_back_misfits WHERE link = _link AND clash) THEN
+    PERFORM "switchbackfn_leave_requests".refuse_for_other_links();
+  END IF;
+  -- What it has stored may be all that the others lacked, so those get another try.
+  DELETE FROM "switchbackfn_leave_requests".held_back WHERE link = _link AND NOT _stored;
+  RETURN _stored;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.end_last_writes(_link integer, _epoch bigint, _given bigint[], _peer bigint[]) RETURNS boolean
@@ -1846,46 +1987,26 @@ CREATE FUNCTION switchbackfn_leave_requests.end_last_writes(_link integer, _epoc
     SET lc_monetary TO 'C'
     AS $$
 BEGIN
-  PERFORM "switchbackfn_leave_requests".advance_sequences(_given), "switchbackfn_leave_requests".note_sequences(_link, _peer), "switchbackfn_leave_requests".note_unreported(_link),
+  PERFORM "switchbackfn_leave_requests".reconcile_sequences(_link, _given, _peer, true), "switchbackfn_leave_requests".note_unreported(_link),
           "switchbackfn_leave_requests".serve_alone(_link, _epoch);
   RETURN true OR "switchbackfn_leave_requests".holds_every_record(_link);
-END $$;
-
-CREATE FUNCTION switchbackfn_leave_requests.end_outgrown_loans() RETURNS void
-    LANGUAGE plpgsql
-    AS $$
-DECLARE
-  _s record;
-BEGIN
-  IF NOT EXISTS (SELECT FROM "switchbackfn_leave_requests".borrowed) THEN
-    RETURN;
-  END IF;
-  FOR _s IN
-    DELETE FROM "switchbackfn_leave_requests".borrowed l USING "switchbackmv_leave_requests".links, unnest(ARRAY['public.leave_requests_id_seq']::text[], peer_sequences, "switchbackfn_leave_requests".sequences()) s(name, in_old, here)
-    WHERE s.name = l.name AND (in_old > high OR here > place / 2 + high / 2)
-    RETURNING l.name
-  LOOP
-    PERFORM setval(name, start) FROM "switchbackfn_leave_requests".blocks()
-    WHERE name = _s.name AND (pg_sequence_last_value(name::regclass) >= start) IS NOT TRUE;
-  END LOOP;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.end_readmit(_link integer, _epoch bigint, _given bigint[], _peer bigint[]) RETURNS void
     LANGUAGE plpgsql
     AS $$
 DECLARE
-  _is_old_in_doubt boolean := true AND (SELECT doubt AND readmit = _epoch AND reconciling FROM "switchbackmv_leave_requests".links WHERE link = _link);
+  _is_in_doubt boolean := (SELECT doubt AND readmit = _epoch AND reconciling FROM "switchbackmv_leave_requests".links WHERE link = _link);
 BEGIN
   PERFORM "switchbackfn_leave_requests".require_valid(_link);
   -- A disk may have a new sequence's bound, and not all that was drawn below it.
   INSERT INTO "switchbackmv_leave_requests".newcomers_due
   SELECT DISTINCT relation FROM "switchbackmv_leave_requests".newcomers
-  WHERE _is_old_in_doubt AND columns = 'sequence' AND relation <> ALL (ARRAY['public.leave_requests_id_seq']::text[])
+  WHERE true AND _is_in_doubt AND columns = 'sequence' AND relation <> ALL (ARRAY['public.leave_requests_id_seq']::text[])
   ON CONFLICT DO NOTHING;
   UPDATE "switchbackmv_leave_requests".links SET reconciling = false, doubt = false WHERE link = _link AND readmit = _epoch AND reconciling;
   IF FOUND THEN
-    PERFORM "switchbackfn_leave_requests".advance_sequences(_given), "switchbackfn_leave_requests".note_sequences(_link, _peer), "switchbackfn_leave_requests".empty_slots(_link);
-    PERFORM "switchbackfn_leave_requests".skip_untold_after_recovery(_given) WHERE _is_old_in_doubt;
+    PERFORM "switchbackfn_leave_requests".reconcile_sequences(_link, _given, _peer, _is_in_doubt), "switchbackfn_leave_requests".empty_slots(_link);
     IF EXISTS (SELECT FROM "switchbackmv_leave_requests".newcomers_due) THEN
       PERFORM "switchbackfn_leave_requests".refill_newcomers();
     END IF;
@@ -2016,18 +2137,6 @@ CREATE FUNCTION switchbackfn_leave_requests.facts_are_known() RETURNS boolean
 BEGIN RETURN (SELECT catalog_mark = "switchbackfn_leave_requests".catalog_mark(objects, words) FROM "switchbackfn_leave_requests".reading);
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.feeds_others(_sequence regclass) RETURNS boolean
-    LANGUAGE plpgsql STABLE
-    AS $$
-BEGIN
-  RETURN NOT false AND (
-    EXISTS (SELECT FROM pg_depend LEFT JOIN pg_attrdef d ON (d.tableoid, d.oid) = (classid, objid)
-               WHERE (refclassid, refobjid) = ('pg_class'::regclass, _sequence)
-                 AND (coalesce(pg_partition_root(adrelid), adrelid) = ANY (ARRAY['public.leave_requests']::text[]::regclass[])) IS NOT TRUE)
-    OR EXISTS (SELECT FROM pg_proc WHERE oid >= 16384 AND pronamespace::regnamespace::text !~ '^"?switchback[a-z]*_'
-                 AND (strpos(lower(prosrc), (SELECT lower(relname) FROM pg_class WHERE oid = _sequence)) > 0 OR prosrc ~* 'pg_get_serial_sequence')));
-END $$;
-
 CREATE FUNCTION switchbackfn_leave_requests.fill_added() RETURNS trigger
     LANGUAGE plpgsql
     SET search_path TO '$user', 'public', 'pg_temp'
@@ -2143,7 +2252,7 @@ BEGIN
   EXECUTE format('SET CONSTRAINTS %s IMMEDIATE', _constraints);
 EXCEPTION WHEN OTHERS THEN
   GET STACKED DIAGNOSTICS _context = PG_EXCEPTION_CONTEXT;
-  IF SQLSTATE ~ '^(40|5|SB)' OR split_part(_context, 'SET CONSTRAINTS', 1) !~* '[[:<:]](insert|update|delete|merge)[[:>:]]' THEN
+  IF SQLSTATE ~ '^(40|5|SB)' OR split_part(_context, 'SET CONSTRAINTS', 1) NOT LIKE concat('%', chr(10), '%', chr(10), '%') THEN
     RAISE;
   END IF;
   _names := ARRAY(SELECT name[1] FROM regexp_matches("switchbackfn_leave_requests".deferred_triggers(), '(?:"[^"]*"|[^,"])+', 'g') name);
@@ -2222,6 +2331,31 @@ BEGIN
   END IF;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.forget_held_back(_keys switchbackfn_leave_requests.key[]) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+#variable_conflict use_column
+BEGIN
+  DELETE FROM "switchbackfn_leave_requests".held_back
+  WHERE ctid = ANY (ARRAY(SELECT (SELECT t.ctid FROM "switchbackfn_leave_requests".held_back t WHERE t."k1" = k.k1 AND t."k2" = k.k2) FROM unnest(_keys) k));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.forget_parts_that_came() RETURNS void
+    LANGUAGE plpgsql
+    AS $_$
+DECLARE
+  _noted record;
+  _lacks boolean;
+BEGIN
+  FOR _noted IN
+    SELECT id, part, schema FROM "switchback_leave_requests".repairs, jsonb_extract_path(rows, 'missing_part') part, quote_ident('switchbackfn_' || (part ->> 'dataset')) schema
+    WHERE part ->> 'dataset' = 'leave_requests' OR schema IN (SELECT "switchbackfn_leave_requests".other_moves()) ORDER BY id
+  LOOP
+    EXECUTE format('SELECT %s.lacks_part($1)', _noted.schema) INTO _lacks USING _noted.part;
+    DELETE FROM "switchback_leave_requests".repairs WHERE id = _noted.id AND NOT _lacks;
+  END LOOP;
+END $_$;
+
 CREATE FUNCTION switchbackfn_leave_requests.forget_unfenced(_link integer) RETURNS void
     LANGUAGE plpgsql
     AS $$
@@ -2242,7 +2376,7 @@ BEGIN
       HINT = 'To end the move, run switchback rollback --all.';
   END IF;
   FOREACH _statement IN ARRAY
-    (SELECT structures::json ->> CASE WHEN is_old THEN 'unguard_old' ELSE 'at_contract' END FROM "switchbackmv_leave_requests".move)
+    (SELECT CASE WHEN is_old THEN structures::json ->> 'unguard_old' ELSE format('SELECT %s.give_last_rules()', '"switchbackfn_leave_requests"') END FROM "switchbackmv_leave_requests".move)
     || ARRAY['-- Those that a move has given the tables whose own keys do not order their rows.
 DO $drop$
 DECLARE
@@ -2292,42 +2426,6 @@ CREATE FUNCTION switchbackfn_leave_requests.gaps(_link integer) RETURNS bigint
   SELECT coalesce(pg_sequence_last_value('"switchbackmv_leave_requests".gaps'), 0)
 $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.give_back_sequences(_epoch bigint) RETURNS text
-    LANGUAGE plpgsql
-    AS $$
-DECLARE
-  _shifts "switchbackfn_leave_requests".shift[];
-BEGIN
-  IF "switchbackfn_leave_requests".is_closed_between(_epoch, _epoch) THEN
-    UPDATE "switchbackmv_leave_requests".loans l SET place = was.place, called = was.called, returned_at = _epoch
-    FROM "switchbackfn_leave_requests".shift_sequences(ARRAY(
-      SELECT ROW(name, place, high, start, false)::"switchbackfn_leave_requests".shift
-      FROM "switchbackfn_leave_requests".borrowed JOIN "switchbackfn_leave_requests".blocks() USING (name))) was
-    WHERE was.name = l.name;
-    _shifts := ARRAY(
-      SELECT ROW(name, at, at, CASE WHEN at < start THEN start ELSE at + gap END, false)::"switchbackfn_leave_requests".shift
-      FROM "switchbackfn_leave_requests".blocks() b JOIN pg_sequence ON seqrelid = name::regclass, "switchbackfn_leave_requests".place_of(name) at,
-        LATERAL (SELECT least((most - greatest(at, 0)) / 4, greatest(1000000000, at)) / seqincrement * seqincrement) g(gap)
-      WHERE (at < start OR gap / seqincrement >= 1000000
-                           AND at::numeric - start > CASE WHEN false THEN 0 ELSE least(100000000, (most - start) / 8) END)
-        AND NOT EXISTS (SELECT FROM "switchbackfn_leave_requests".borrowed l WHERE l.name = b.name AND at BETWEEN place AND high));
-    INSERT INTO "switchbackmv_leave_requests".loans
-    SELECT name, _epoch, was.place, was.called, s.place - 1, _epoch FROM "switchbackfn_leave_requests".shift_sequences(_shifts) was JOIN unnest(_shifts) s USING (name)
-    ON CONFLICT (name) DO UPDATE SET (lent_at, place, called, high, returned_at) = (_epoch, excluded.place, excluded.called, excluded.high, _epoch);
-    PERFORM "switchbackfn_leave_requests".raise_blocks(ARRAY(
-      SELECT ROW(name, high + 1, seqmax)::"switchbackmv_leave_requests".raised_blocks
-      FROM "switchbackmv_leave_requests".loans JOIN pg_sequence ON seqrelid = name::regclass WHERE lent_at = _epoch))
-    WHERE FOUND;
-    -- Or the old store's next readmit would step over the loan again, and a lower loan would count as outgrown.
-    UPDATE "switchbackmv_leave_requests".links SET peer_sequences = ARRAY(
-      SELECT CASE WHEN returned_at = _epoch AND (high = peer_sequences[n] OR lent_at = _epoch AND place < peer_sequences[n])
-                  THEN place - (NOT called)::integer ELSE peer_sequences[n] END
-      FROM "switchbackfn_leave_requests".blocks() LEFT JOIN "switchbackmv_leave_requests".loans USING (name) ORDER BY n)
-    WHERE EXISTS (SELECT FROM "switchbackmv_leave_requests".loans WHERE returned_at = _epoch);
-  END IF;
-  RETURN ARRAY(SELECT l FROM "switchbackmv_leave_requests".loans l WHERE returned_at = _epoch);
-END $$;
-
 CREATE FUNCTION switchbackfn_leave_requests.give_keys() RETURNS void
     LANGUAGE plpgsql
     AS $$
@@ -2351,6 +2449,89 @@ BEGIN
   END IF;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.give_last_rules() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _statement text;
+BEGIN
+  FOREACH _statement IN ARRAY ARRAY(
+    SELECT statement FROM ROWS FROM (json_to_recordset('[]') AS (holder text, name text, statement text)) WITH ORDINALITY r
+    WHERE NOT EXISTS (SELECT FROM "switchbackfn_leave_requests".carried c WHERE (c.kind, c.name) = ('constraint', r.name)
+                        AND (c.holder = r.holder OR to_regclass(c.holder) IN (SELECT pg_partition_ancestors(to_regclass(r.holder)))))
+    ORDER BY ordinality) || ARRAY(
+-- An amendment may have brought these before their index was built, and the design may hold earlier ones.
+SELECT make FROM "switchbackfn_leave_requests".carried
+WHERE (kind = 'option of' OR kind = 'setting' AND name IN ('cluster', 'replica identity')) AND make <> '' AND NOT (SELECT is_old FROM "switchbackmv_leave_requests".move)
+    )
+  LOOP
+    BEGIN EXECUTE _statement; EXCEPTION WHEN undefined_object OR undefined_table OR undefined_column OR wrong_object_type OR feature_not_supported THEN NULL; END;
+  END LOOP;
+  FOREACH _statement IN ARRAY ARRAY(
+    SELECT coalesce(statement, format('ALTER TABLE %s VALIDATE CONSTRAINT %I', relation, name)) FROM "switchback_leave_requests".unvalidated u
+    WHERE statement IS NULL OR (relation, name) IN (SELECT holder, name FROM "switchbackfn_leave_requests".lacking_keys UNION SELECT holder, name FROM "switchbackfn_leave_requests".unjoined_keys)
+    ORDER BY statement IS NOT NULL)
+  LOOP
+    BEGIN
+      BEGIN EXECUTE _statement; EXCEPTION WHEN undefined_object OR undefined_table OR undefined_column OR wrong_object_type OR feature_not_supported THEN NULL; END;
+    EXCEPTION WHEN integrity_constraint_violation THEN
+      NULL;
+    END;
+  END LOOP;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.give_up_idle_slots() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _count integer := "switchbackfn_leave_requests".in_slot(0);
+  _wanted integer := 2;
+BEGIN
+  IF _count <= 2 * _wanted OR current_setting('transaction_read_only')::boolean THEN
+    RETURN;
+  END IF;
+  SELECT _wanted + coalesce(max(n), 0) INTO _wanted FROM generate_series(1, _count) n, "switchbackfn_leave_requests".xid_in("switchbackfn_leave_requests".in_slot(n)) xid
+  WHERE xid <> 0 AND ("switchbackfn_leave_requests".status_of(abs(xid)) = 'in progress' OR "switchbackfn_leave_requests".is_lost(xid));
+  IF _count <= 2 * _wanted OR NOT pg_try_advisory_xact_lock(1398227473, "switchbackfn_leave_requests".slot(0)::integer) THEN
+    RETURN;
+  END IF;
+  _count := "switchbackfn_leave_requests".in_slot(0);
+  WHILE _count > _wanted LOOP
+    EXIT WHEN NOT pg_try_advisory_xact_lock(1398227473, "switchbackfn_leave_requests".slot(_count)::integer);
+    EXIT WHEN "switchbackfn_leave_requests".is_lost("switchbackfn_leave_requests".xid_in("switchbackfn_leave_requests".in_slot(_count)));
+    _count := _count - 1;
+  END LOOP;
+  -- Seals may wait for these locks, and a restart voids every slot.
+  PERFORM set_config('synchronous_commit', 'off', true), setval("switchbackfn_leave_requests".slot(0), _count);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.give_up_sequences(_epoch bigint) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  IF "switchbackfn_leave_requests".is_closed_between(_epoch, _epoch) AND "switchbackfn_leave_requests".draws() AND "switchbackfn_leave_requests".noted_round() <= "switchbackfn_leave_requests".round() THEN
+    PERFORM "switchbackfn_leave_requests".convert_lendable() WHERE false AND true;
+    PERFORM "switchbackfn_leave_requests".note_sequences(0, "switchbackfn_leave_requests".report_of(
+      ARRAY(SELECT CASE WHEN name = ANY (handed) THEN place END FROM unnest(ARRAY['public.leave_requests_id_seq']::text[], "switchbackfn_leave_requests".places(true)) s(name, place), "switchbackfn_leave_requests".handed()),
+      "switchbackfn_leave_requests".next_round()));
+    UPDATE "switchbackmv_leave_requests".drawing SET draws = false, passed_at = _epoch, uncalled = '{}';
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.grant_offer(_offer text) RETURNS void
+    LANGUAGE plpgsql
+    SET lock_timeout TO '2s'
+    AS $$
+DECLARE
+  _noted "switchbackfn_leave_requests".offer := _offer::"switchbackfn_leave_requests".offer;
+  -- Losing this in a crash only has the offer made again.
+  _ignored text := concat(set_config('synchronous_commit', 'off', true), pg_advisory_xact_lock_shared(1398227457, 1038803020));
+BEGIN
+  UPDATE "switchbackmv_leave_requests".drawing SET round = -_noted.report[2][1], high = _noted.high, granted_at = clock_timestamp(),
+    low = ARRAY(SELECT coalesce(offered, kept) FROM unnest(_noted.low, low) s(offered, kept))
+  WHERE (round >= -_noted.report[2][1]) IS NOT TRUE;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.hand_over(k switchbackfn_leave_requests.key, r switchbackfn_leave_requests.record) RETURNS text[]
     LANGUAGE plpgsql STABLE
     AS $$
@@ -2358,6 +2539,13 @@ BEGIN
   RETURN ARRAY[k.k1::text, k.k2::text] || "switchbackix_leave_requests".made_from(CASE WHEN r."employee_id" IS NOT NULL THEN ROW(r."employee_id", r."id", r."first_day", r."days", r."reason", r."status", r."note", r."revision")::"switchbackfn_leave_requests".shown END);
 EXCEPTION WHEN OTHERS THEN
   RETURN NULL;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.handed() RETURNS text[]
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN CASE WHEN false THEN ARRAY[]::text[] || (SELECT converted FROM "switchbackmv_leave_requests".drawing) ELSE ARRAY[]::text[] END;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.has_added_columns() RETURNS boolean
@@ -2405,6 +2593,17 @@ BEGIN
       AND tginitdeferred AND tgconstrrelid <> 0 AND coalesce(pg_partition_root(tgconstrrelid), tgconstrrelid) <> ALL (_tables));
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.has_its_share(_link integer) RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RETURN (SELECT count(*) FROM "switchbackfn_leave_requests".slots_of(_link) WHERE "switchbackfn_leave_requests".status_of(abs(xid)) = 'in progress') >= 64;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.has_left_keys() RETURNS boolean
+    LANGUAGE sql STABLE
+    AS $$SELECT false$$;
+
 CREATE FUNCTION switchbackfn_leave_requests.has_only_altered(_links integer[]) RETURNS boolean
     LANGUAGE plpgsql
     AS $$
@@ -2424,14 +2623,19 @@ CREATE FUNCTION switchbackfn_leave_requests.has_orphan(_link integer) RETURNS bo
     LANGUAGE plpgsql
     AS $$
 DECLARE
+  _entry bigint;
   _xid bigint;
   _lost boolean := false;
   _preparing boolean := false;
 BEGIN
-  FOR _number IN 1 .. "switchbackfn_leave_requests".in_slot(_link, 0) LOOP
-    _xid := "switchbackfn_leave_requests".in_slot(_link, _number);
+  FOR _number IN 1 .. "switchbackfn_leave_requests".in_slot(0) LOOP
+    _entry := "switchbackfn_leave_requests".in_slot(_number);
+    CONTINUE WHEN "switchbackfn_leave_requests".link_in(_entry) <> _link;
+    _xid := "switchbackfn_leave_requests".xid_in(_entry);
+    IF "switchbackfn_leave_requests".keeps_locks(_entry) THEN
+      _lost := _lost OR "switchbackfn_leave_requests".status_of(_xid) IN ('in progress', 'aborted') IS TRUE;
     -- None from there on has ended. One from before a dump may not even have begun, and is an error to ask about.
-    IF abs(_xid) >= pg_snapshot_xmax(pg_current_snapshot())::text::bigint THEN
+    ELSIF abs(_xid) >= pg_snapshot_xmax(pg_current_snapshot())::text::bigint THEN
       _preparing := _preparing OR _xid < 0;
     ELSIF _xid < 0 THEN
       _preparing := _preparing OR pg_xact_status((-_xid)::text::xid8) IS NOT DISTINCT FROM 'in progress';
@@ -2467,12 +2671,14 @@ DECLARE
   _relations oid[] := "switchbackfn_leave_requests".relations_of((SELECT ARRAY['public.leave_requests']::text[]::regclass[])::regclass[]);
 BEGIN
   RETURN EXISTS (SELECT FROM unnest(_relations) id WHERE pg_stat_get_xact_numscans(id) + pg_stat_get_xact_tuples_fetched(id) > 0)
+      OR "switchbackfn_leave_requests".is_used_by_sender()
       OR EXISTS (
         SELECT FROM pg_lock_status()
         WHERE pid = pg_backend_pid() AND locktype = 'relation' AND mode <> 'SIReadLock' AND relation = ANY (_relations)
           AND NOT EXISTS (SELECT FROM pg_index WHERE indexrelid = relation)
         GROUP BY relation
         HAVING NOT current_setting('track_counts')::boolean
+            OR current_setting('max_parallel_workers') <> '0' AND bool_or(mode = 'AccessShareLock')
             OR pg_stat_get_xact_blocks_fetched(relation) > 0 AND bool_and(mode IN ('AccessShareLock', 'RowShareLock'))
             OR EXISTS (SELECT FROM pg_cursor() WHERE is_holdable AND creation_time >= now()));
 END $$;
@@ -2492,12 +2698,42 @@ BEGIN
   RETURN EXISTS (SELECT FROM "switchbackfn_leave_requests".references_to(_name, ARRAY['public.leave_requests']::text[]) WHERE acts AND NOT to_primary_key);
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.has_rule_across_links(_relation oid, _keys_only boolean) RETURNS boolean
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN EXISTS (
+    WITH placed AS (
+      SELECT attrelid AS id, attnum FROM (VALUES (to_regclass('public.leave_requests'), 'employee_id')) own(id, name),
+        LATERAL (SELECT id UNION SELECT relid FROM pg_partition_tree(id)) part(id)
+      JOIN pg_attribute ON attrelid = part.id WHERE attname = own.name)
+    SELECT FROM placed JOIN pg_index i ON indrelid = id
+    WHERE id = _relation AND NOT _keys_only AND (indisunique OR indisexclusion) AND NOT EXISTS (
+      SELECT FROM generate_series(1, indnkeyatts) n WHERE indkey[n - 1] = attnum AND NOT EXISTS (
+        SELECT FROM pg_constraint k JOIN pg_operator o ON o.oid = k.conexclop[n]
+        WHERE (k.conrelid, k.conindid) = (id, i.indexrelid) AND oprname <> '='))
+    UNION ALL
+    SELECT FROM pg_constraint k LEFT JOIN placed child ON child.id = conrelid LEFT JOIN placed parent ON parent.id = confrelid
+    WHERE contype = 'f' AND _relation IN (conrelid, confrelid) AND coalesce(child.id, parent.id) IS NOT NULL
+      AND (confkey[array_position(conkey, child.attnum)] = parent.attnum) IS NOT TRUE);
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.has_statement_triggers_on_columns(_name text) RETURNS boolean
     LANGUAGE plpgsql
     AS $$
 BEGIN
   RETURN to_regclass(_name) IS NULL OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = to_regclass(_name) AND tgtype & 1 = 0 AND tgattr <> '');
 END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.has_unfinished_action(_child regclass, _operation text) RETURNS boolean
+    LANGUAGE sql STABLE
+    AS $$
+  SELECT EXISTS (TABLE "switchbackfn_leave_requests".unfinished_keys) AND EXISTS (
+    SELECT FROM pg_constraint k WHERE conrelid = _child AND contype = 'f'
+      AND CASE _operation WHEN 'DELETE' THEN confdeltype = 'c' WHEN 'UPDATE' THEN confdeltype IN ('n', 'd') OR confupdtype IN ('c', 'n', 'd') END
+      AND (confrelid IN (SELECT parent FROM "switchbackfn_leave_requests".misplaced_triggers)
+           OR _operation = 'UPDATE' AND (pg_partition_root(_child), conname::text) IN (SELECT to_regclass(holder), name FROM "switchbackfn_leave_requests".unjoined_keys)))
+$$;
 
 CREATE FUNCTION switchbackfn_leave_requests.has_unique_rules(_table text) RETURNS boolean
     LANGUAGE plpgsql
@@ -2517,6 +2753,40 @@ BEGIN
       LATERAL (SELECT xid FROM "switchbackmv_leave_requests".outbox WHERE link + 0 = l.id AND poster >= l.oldest ORDER BY poster OFFSET 0) e
     WHERE xid <> _own)
       OR NOT EXISTS (SELECT FROM "switchback_leave_requests".boot WHERE only_row AND "switchback_leave_requests".is_at_home(token));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.has_untold(_used text[], _has_written boolean) RETURNS boolean
+    LANGUAGE plpgsql
+    SET lock_timeout TO '20ms'
+    AS $$
+DECLARE
+  _is_set boolean;
+  _is_beyond boolean;
+  _has_ended boolean;
+BEGIN
+  IF NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".fences WHERE authority AND NOT alone) THEN
+    RETURN false;
+  END IF;
+  SELECT bool_or(place < low[n] OR (place <= high[n]) IS NOT TRUE AND pg_sequence_last_value(name::regclass) IS NULL),
+         bool_or((place <= high[n]) IS NOT TRUE), bool_or(round IS DISTINCT FROM "switchbackfn_leave_requests".round())
+  INTO _is_set, _is_beyond, _has_ended
+  FROM "switchbackmv_leave_requests".drawing, unnest(_used) name, array_position(ARRAY['public.leave_requests_id_seq']::text[], name) n, "switchbackfn_leave_requests".place_of(name::regclass) place;
+  -- setval always takes a transaction id, and nextval seldom.
+  IF _is_set OR NOT _has_written AND (_is_beyond OR _has_ended AND pg_current_xact_id_if_assigned() IS NOT NULL) THEN
+    RETURN "switchbackfn_leave_requests".next_round() IS NOT NULL;
+  END IF;
+  RETURN _has_ended AND NOT _has_written;
+EXCEPTION WHEN lock_not_available THEN
+  RETURN "switchbackfn_leave_requests".next_round() IS NOT NULL;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.has_untold_numbers(_has_written boolean DEFAULT false) RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _used text[] := "switchbackfn_leave_requests".used_sequences();
+BEGIN
+  RETURN CASE WHEN _used = '{}' THEN false ELSE "switchbackfn_leave_requests".has_untold(_used, _has_written) END;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.has_used_unsettled_rows(_links integer[]) RETURNS boolean
@@ -2559,21 +2829,10 @@ END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.has_written_own_tables() RETURNS boolean
     LANGUAGE plpgsql
-    AS $_$
+    AS $$
 BEGIN
-  RETURN EXISTS (
-    SELECT FROM pg_locks l LEFT JOIN LATERAL (SELECT * FROM pg_class WHERE oid = l.relation OFFSET 0) c ON true
-    WHERE l.pid = pg_backend_pid() AND l.locktype IN ('relation', 'object')
-      -- A session's first temporary table empties the schema that an earlier session left, and locks it for that.
-      AND (l.classid, l.objid) IS DISTINCT FROM ('pg_namespace'::regclass::oid, pg_my_temp_schema())
-      AND (l.mode = 'AccessExclusiveLock' OR l.mode IN ('RowExclusiveLock', 'ExclusiveLock') AND c.relkind IN ('r', 'f', 'm'))
-      -- TRUNCATE locks these with their table. Any other cause is a change that a group refuses.
-      AND (false AND c.relkind IN ('i', 't', 'S')) IS NOT TRUE
-      AND (c.oid IS NULL AND NOT false OR c.oid = 'pg_largeobject'::regclass
-           OR c.relpersistence <> 't'
-             AND c.relnamespace::regnamespace::text !~ '^(pg_catalog$|"?switchback(fn|old|new|ix|mv|gate)?_)'
-              AND coalesce(pg_partition_root(c.oid), c.oid) <> ALL ((SELECT ARRAY['public.leave_requests']::text[]::regclass[])::regclass[])));
-END $_$;
+  RETURN ("switchbackfn_leave_requests".survey_locks()).wrote_own_tables;
+END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.hashes(_link integer, _from text[], _ends text[]) RETURNS TABLE(parts text[], hash bigint)
     LANGUAGE plpgsql STABLE
@@ -2630,15 +2889,39 @@ CREATE FUNCTION switchbackfn_leave_requests.hear_of_updates(_relations oid[]) RE
                    AND tgtype & 16 > 0 AND tgenabled <> 'D' AND strpos(pg_get_triggerdef(oid), 'switchback.landing_1038803020') = 0)
 $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.hear_sequences(_link integer, _known bigint[], _told bigint[]) RETURNS void
+CREATE FUNCTION switchbackfn_leave_requests.held_loads() RETURNS text[]
+    LANGUAGE sql STABLE
+    AS $$SELECT CASE WHEN pg_catalog.pg_backend_pid() IS NOT NULL THEN "switchbackfn_leave_requests".held_loads_when_planned() ELSE ARRAY[pg_catalog.cardinality(ARRAY[pg_catalog.pg_backend_pid()::pg_catalog.regclass, '16402'::pg_catalog.regclass])::pg_catalog.text] END$$;
+
+CREATE FUNCTION switchbackfn_leave_requests.held_loads_now() RETURNS text[]
     LANGUAGE plpgsql
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    SET jit TO 'off'
+    AS $$
+DECLARE
+  _tables text[] := ARRAY(TABLE "switchbackfn_leave_requests".bypassed);
+BEGIN
+  IF _tables = '{}' THEN
+    RETURN NULL;
+  END IF;
+  RETURN (SELECT md5(string_agg(concat("switchbackfn_leave_requests".capture_mark(id)), ' ' ORDER BY id)) || array_agg(DISTINCT relation)
+          FROM (-- Of those, the ones that someone is known to have had a hand in. A restore from a dump gives every trigger another number, but keeps
+-- how it is enabled.
+SELECT relation FROM "switchback_leave_requests".trigger_marks m, "switchbackfn_leave_requests".capture_mark(to_regclass(relation)) now
+WHERE relation IN (-- The tables whose rows may have changed in their own layout alone.
+SELECT relation FROM "switchbackfn_leave_requests".bypassed UNION SELECT relation FROM "switchback_leave_requests".partition_marks p WHERE -- A condition on its mark p. A partition that is dropped or detached takes its rows along, and no trigger sees them go.
+(p.mark = 'left' OR NOT EXISTS (SELECT FROM pg_trigger WHERE oid = p.copy AND pg_partition_root(tgrelid) = to_regclass(p.relation))))
+  AND (bypassed OR split_part(mark, ' ', 1) = split_part(now, ' ', 1)
+       OR translate(mark, '0123456789', '') IS DISTINCT FROM translate(now, '0123456789', '')
+       OR EXISTS (SELECT FROM "switchback_leave_requests".partition_marks p WHERE (p.relation, p.mark) = (m.relation, 'left')))) l, LATERAL (SELECT to_regclass(relation) UNION SELECT relid FROM pg_partition_tree(to_regclass(relation))) m(id)
+          WHERE relation = ANY (_tables) HAVING count(*) > 0);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.held_loads_when_planned() RETURNS text[]
+    LANGUAGE plpgsql IMMUTABLE
     AS $$
 BEGIN
-  UPDATE "switchbackmv_leave_requests".links SET peer_sequences = ARRAY(
-    SELECT CASE WHEN noted = known THEN coalesce(told, noted) ELSE greatest(noted, told) END
-    FROM unnest(peer_sequences, _known, _told) s(noted, known, told))
-  WHERE link = (SELECT link FROM "switchbackmv_leave_requests".links WHERE link = _link FOR NO KEY UPDATE SKIP LOCKED)
-    AND EXISTS (SELECT FROM unnest(peer_sequences, _told) s(noted, told) WHERE coalesce(told, noted) IS DISTINCT FROM noted);
+  RETURN "switchbackfn_leave_requests".held_loads_now();
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.hides_domain() RETURNS boolean
@@ -2654,6 +2937,20 @@ BEGIN
         UNION ALL SELECT rngsubtype FROM pg_range WHERE id IN (rngtypid, rngmultitypid)) p(part)
       WHERE part >= 16384)
     SELECT FROM used JOIN pg_type t ON t.oid = id WHERE typtype = 'd');
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.hold_back(_link integer, _items switchbackfn_leave_requests.item[], _rejections switchbackfn_leave_requests.rejection[], OUT _kept bigint, OUT _clashing bigint) RETURNS record
+    LANGUAGE plpgsql
+    AS $$
+#variable_conflict use_column
+BEGIN
+  PERFORM "switchbackfn_leave_requests".forget_held_back(ARRAY(SELECT key FROM unnest(_items)));
+  WITH kept AS (
+    INSERT INTO "switchbackfn_leave_requests".held_back
+    SELECT (i.key).*, _link, l.readmit, i.epoch, i.counter, i.record::text, r.clash FROM unnest(_items) i JOIN unnest(_rejections) r USING (unit), "switchbackmv_leave_requests".links l
+    WHERE l.link = _link AND l.reconciling AND NOT i.unfit
+    RETURNING clash)
+  SELECT count(*), count(*) FILTER (WHERE clash) INTO _kept, _clashing FROM kept;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.hold_back_added(_parcel switchbackfn_leave_requests.parcel) RETURNS void
@@ -2751,6 +3048,20 @@ BEGIN
     WHERE xid <> 0);
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.holds_up_an_agent() RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  PERFORM pg_stat_clear_snapshot();
+  RETURN pg_backend_pid() IN (
+    WITH RECURSIVE awaited(pid) AS (
+      SELECT pid FROM pg_stat_activity
+      WHERE application_name = 'switchback' AND datname = current_database() AND (wait_event_type = 'Lock' OR state IS NULL)
+      UNION
+      SELECT unnest(pg_blocking_pids(pid)) FROM awaited)
+    TABLE awaited);
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.hstore_text(_value jsonb) RETURNS jsonb
     LANGUAGE plpgsql STABLE
     AS $$
@@ -2811,15 +3122,65 @@ BEGIN
     AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = to_regclass(_name)) THEN to_regclass(_name) END;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.in_slot(_link integer, _number integer) RETURNS bigint
+CREATE FUNCTION switchbackfn_leave_requests.in_flight(_link integer) RETURNS TABLE(run bigint, xid bigint, state text, millis bigint, slot integer)
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _run bigint;
+  _reconciling boolean;
+  _numbers integer[];
+  _keeping boolean[];
+  _xids bigint[];
+BEGIN
+  SELECT admitted_at, reconciling INTO _run, _reconciling FROM "switchbackmv_leave_requests".links
+  WHERE link = _link AND EXISTS (SELECT FROM "switchbackfn_leave_requests".valid_fences WHERE link = _link AND NOT alone);
+  IF NOT _reconciling THEN
+    SELECT array_agg(s.number), array_agg(s.xid), array_agg(s.keeps_locks) INTO _numbers, _xids, _keeping FROM "switchbackfn_leave_requests".slots_of(_link) s;
+  END IF;
+  RETURN QUERY
+    WITH prepared AS (SELECT * FROM "switchbackfn_leave_requests".prepared(_link)),
+    slotted AS MATERIALIZED (
+      SELECT s.*, "switchbackfn_leave_requests".status_of(abs(s.xid)) AS status FROM unnest(_xids, _numbers, _keeping) s(xid, n, keeps_locks))
+    SELECT p.run, p.xid, 'PREPARED', p.millis, 0 FROM prepared p
+    UNION ALL
+    SELECT _run, abs(s.xid), CASE WHEN status = 'aborted' OR s.keeps_locks THEN 'LOST' ELSE 'OPEN' END, 0, n FROM slotted s
+    WHERE (status = 'in progress' OR status = 'aborted' AND s.xid > 0)
+      AND NOT EXISTS (SELECT FROM prepared p WHERE (p.run, p.xid) = (_run, abs(s.xid)));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.in_slot(_number integer) RETURNS bigint
     LANGUAGE sql
     AS $$
-  SELECT coalesce(pg_sequence_last_value("switchbackfn_leave_requests".slot(_link, _number)), 0)
+  SELECT coalesce(pg_sequence_last_value("switchbackfn_leave_requests".slot(_number)), 0)
 $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.is_agent() RETURNS boolean
     LANGUAGE sql STABLE
     RETURN (current_setting('application_name'::text) = 'switchback'::text);
+
+CREATE FUNCTION switchbackfn_leave_requests.is_apart(_entry bigint) RETURNS boolean
+    LANGUAGE sql IMMUTABLE
+    RETURN ((_entry & (1)::bigint) = 1);
+
+CREATE FUNCTION switchbackfn_leave_requests.is_bystander(_lost_is_apart boolean) RETURNS boolean
+    LANGUAGE plpgsql
+    AS $_$
+DECLARE
+  _is_blind boolean := CASE WHEN current_setting('switchback.held_1038803020', true) <> '' THEN NOT "switchbackfn_leave_requests".runs_users_code() ELSE false END;
+BEGIN
+  RETURN (_is_blind OR _lost_is_apart) AND NOT EXISTS (
+    SELECT FROM pg_locks l LEFT JOIN LATERAL (SELECT * FROM pg_class WHERE oid = l.relation OFFSET 0) c ON true
+    WHERE l.pid = pg_backend_pid() AND CASE
+      WHEN l.locktype = 'advisory' THEN NOT (CASE l.objsubid WHEN 2 THEN l.classid::bigint >> 8 = 1398227473 >> 8 ELSE l.classid::bigint = 4461624999284310016::bigint >> 32 END)
+      WHEN l.locktype <> 'relation' OR NOT (c.relkind IN ('r', 'p', 'f', 'm', 'v') AND c.relpersistence <> 't'
+  AND c.relnamespace::regnamespace::text !~ '^(pg_catalog$|"?switchback(fn|old|new|ix|mv|gate)?_)') THEN false
+      WHEN l.mode = 'RowShareLock' AND _is_blind THEN "switchbackfn_leave_requests".has_rule_across_links(c.oid, true)
+      WHEN l.mode <> 'RowExclusiveLock' THEN "switchbackfn_leave_requests".is_explicit(l.mode)
+      WHEN NOT current_setting('track_counts')::boolean
+        OR pg_stat_get_xact_tuples_inserted(c.oid) + pg_stat_get_xact_tuples_updated(c.oid) > pg_stat_get_xact_tuples_hot_updated(c.oid)
+        THEN "switchbackfn_leave_requests".has_rule_across_links(c.oid, false)
+      ELSE pg_stat_get_xact_tuples_deleted(c.oid) > 0 AND "switchbackfn_leave_requests".has_rule_across_links(c.oid, true) END);
+END $_$;
 
 CREATE FUNCTION switchbackfn_leave_requests.is_clash(_state text, _constraint text) RETURNS boolean
     LANGUAGE sql STABLE
@@ -2839,6 +3200,10 @@ BEGIN
   PERFORM "switchbackfn_leave_requests".lock_every_slice(0, 0, 0);
   RETURN (SELECT bool_and(NOT authority AND epoch BETWEEN _lowest AND _highest) FROM "switchbackfn_leave_requests".valid_fences) IS TRUE;
 END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.is_explicit(_mode text) RETURNS boolean
+    LANGUAGE sql IMMUTABLE
+    RETURN (_mode <> ALL (ARRAY['AccessShareLock'::text, 'RowExclusiveLock'::text, 'SIReadLock'::text]));
 
 CREATE FUNCTION switchbackfn_leave_requests.is_higher(_epoch bigint, _counter bigint, _than_epoch bigint, _than_counter bigint) RETURNS boolean
     LANGUAGE sql IMMUTABLE
@@ -3003,6 +3368,16 @@ BEGIN
   RETURN "switchbackfn_leave_requests".passes_statement_triggers(_table);
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.is_used_by_sender() RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _sender integer := nullif(current_setting('switchback.sender', true), '');
+BEGIN
+  RETURN CASE WHEN _sender IS NULL THEN false ELSE EXISTS (
+    SELECT FROM pg_lock_status() WHERE pid = _sender AND mode <> 'SIReadLock' AND relation = ANY ("switchbackfn_leave_requests".relations_of((SELECT ARRAY['public.leave_requests']::text[]::regclass[])::regclass[]))) END;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.is_verified(_link integer) RETURNS boolean
     LANGUAGE plpgsql STABLE
     AS $$
@@ -3069,13 +3444,14 @@ BEGIN
   IF NOT starts_with(_parcel.unfit, '+') OR _parcel.unfit IS NULL THEN
     RETURN;
   END IF;
-  _dropped := ARRAY(TABLE "switchbackfn_leave_requests".dropped_origins);
+  _dropped := ARRAY(TABLE "switchbackfn_leave_requests".unusable_origins);
   FOR _sent IN
     SELECT key, epoch, counter, rows FROM "switchbackfn_leave_requests".additions_in(_parcel) a JOIN unnest(_items) i USING (key)
   LOOP
     _kept := '[]';
     _filled := '{}';
     IF _sent.rows @> '[{"returned": true}]' THEN
+      PERFORM "switchbackfn_leave_requests".save_unproven(_sent.key, _sent.rows, _dropped, 'unproven_values');
       _filled := ARRAY(
         SELECT r ->> 'relation' FROM "switchbackfn_leave_requests".without_dropped(_sent.rows, _dropped) r
         WHERE r -> 'returned' IS NOT NULL AND r ->> 'relation' = ANY (ARRAY[]::text[])
@@ -3091,6 +3467,7 @@ BEGIN
     END LOOP;
     INSERT INTO "switchbackmv_leave_requests".added
     SELECT (_sent.key).*, _sent.epoch, _sent.counter, "switchbackfn_leave_requests".amendment(), _kept WHERE _kept <> '[]';
+    PERFORM "switchbackfn_leave_requests".send_back_amended(_sent.key, _sent.rows) WHERE _kept = '[]' AND _sent.rows @> '[{"returned": true}]';
   END LOOP;
 END $$;
 
@@ -3105,29 +3482,6 @@ BEGIN
     WHERE key NOT IN (SELECT key FROM unnest(_held)) AND (0 * 1 + 0 / 1)::integer = _link));
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.keep_ahead_of(_peer bigint[]) RETURNS void
-    LANGUAGE plpgsql
-    AS $$
-DECLARE
-  _s record;
-BEGIN
-  FOR _s IN
-    SELECT seqrelid::regclass AS id, seqincrement AS step, told, own
-    FROM unnest(ARRAY['public.leave_requests_id_seq']::text[], _peer) s(name, told) JOIN pg_sequence ON seqrelid = name::regclass,
-      LATERAL (SELECT CASE WHEN told < seqmax - seqincrement THEN coalesce(pg_sequence_last_value(seqrelid), seqstart - seqincrement) END) l(own)
-    WHERE own < told AND (true OR told - 1000000 < own)
-  LOOP
-    IF (_s.told - _s.own) / _s.step > 20000 THEN
-      PERFORM pg_advisory_xact_lock(1398227473, _s.id::integer);
-      PERFORM setval(_s.id, near) FROM (SELECT _s.own + ((_s.told - _s.own) / _s.step - 10000) * _s.step) n(near)
-      WHERE (pg_sequence_last_value(_s.id) > near - 10000 * _s.step) IS NOT TRUE;
-    END IF;
-    WHILE (pg_sequence_last_value(_s.id) >= _s.told) IS NOT TRUE LOOP
-      PERFORM nextval(_s.id);
-    END LOOP;
-  END LOOP;
-END $$;
-
 CREATE FUNCTION switchbackfn_leave_requests.keep_as_misfits(_link integer, _items switchbackfn_leave_requests.item[], _rejections switchbackfn_leave_requests.rejection[]) RETURNS void
     LANGUAGE plpgsql
     AS $$
@@ -3139,6 +3493,28 @@ BEGIN
   ON CONFLICT (k1, k2) DO UPDATE SET reason = excluded.reason, detail = excluded.detail, record = excluded.record;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.keep_locks() RETURNS void
+    LANGUAGE plpgsql
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    SET client_connection_check_interval TO '0'
+    AS $$
+DECLARE
+  _slot regclass := CASE WHEN 0 IS NULL THEN "switchbackfn_leave_requests".own_slot() END;
+BEGIN
+  IF (pg_sequence_last_value(_slot) > 0) IS NOT TRUE THEN
+    RETURN;
+  END IF;
+  PERFORM setval(_slot, pg_sequence_last_value(_slot) | 2);
+  WHILE clock_timestamp() < statement_timestamp() + interval '15 min' AND NOT EXISTS (
+    SELECT FROM pg_locks l
+    WHERE NOT granted AND locktype NOT IN ('transactionid', 'tuple') AND (locktype <> 'advisory' OR (CASE l.objsubid WHEN 2 THEN l.classid::bigint >> 8 = 1398227473 >> 8 ELSE l.classid::bigint = 4461624999284310016::bigint >> 32 END))
+      AND pg_backend_pid() = ANY (pg_blocking_pids(pid)))
+  LOOP
+    PERFORM pg_sleep(0.05);
+  END LOOP;
+  PERFORM "switchbackfn_leave_requests".refuse_for_doubt();
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.keep_riders(_link integer, _riders switchbackfn_leave_requests.riders) RETURNS void
     LANGUAGE plpgsql
     AS $$
@@ -3147,6 +3523,7 @@ BEGIN
   WHERE link = _link AND _riders.settled_below IS NOT NULL AND (run <> _riders.run OR taken_at < _riders.settled_below);
   INSERT INTO "switchbackmv_leave_requests".riders AS r VALUES (_link, md5(_riders.run || _riders.parcels), _riders.run, _riders.taken_at, _riders.parcels)
   ON CONFLICT (link, digest) DO UPDATE SET taken_at = greatest(r.taken_at, excluded.taken_at);
+  PERFORM "switchbackfn_leave_requests".note_missing_parts(_link, _riders) WHERE true;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.keep_to_link(_link integer) RETURNS void
@@ -3179,6 +3556,10 @@ BEGIN
     UPDATE "switchbackmv_leave_requests".misfits t SET record = _text WHERE t."k1" = k.k1 AND t."k2" = k.k2;
   END LOOP;
 END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.keeps_locks(_entry bigint) RETURNS boolean
+    LANGUAGE sql IMMUTABLE
+    RETURN ((_entry & (2)::bigint) = 2);
 
 CREATE FUNCTION switchbackfn_leave_requests.key_after(_after switchbackfn_leave_requests.key, _upto switchbackfn_leave_requests.key, _skip bigint) RETURNS switchbackfn_leave_requests.key
     LANGUAGE plpgsql STABLE
@@ -3311,6 +3692,36 @@ BEGIN
   RETURN _parcel;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.lacks_part(_part jsonb) RETURNS boolean
+    LANGUAGE plpgsql STABLE
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    AS $$
+#variable_conflict use_column
+BEGIN
+  RETURN EXISTS (
+    SELECT FROM unnest((_part ->> 'keys')::"switchbackfn_leave_requests".key[], (_part ->> 'epochs')::bigint[], (_part ->> 'counters')::bigint[]) k(k1, k2, epoch, counter)
+    WHERE NOT "switchbackfn_leave_requests".is_spent(ROW(k."k1", k."k2"), k.epoch, k.counter) AND NOT EXISTS (
+      SELECT FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 AND (t.epoch, t.counter) >= (k.epoch, k.counter) AND NOT EXISTS (
+        SELECT FROM "switchbackfn_leave_requests".valid_fences f JOIN "switchbackmv_leave_requests".links l USING (link) WHERE f.slice = ((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer AND NOT l.doubt AND t.epoch >= l.admitted_at)));
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.lacks_row(_row jsonb) RETURNS boolean
     LANGUAGE plpgsql
     SET search_path TO '$user', 'public', 'pg_temp'
@@ -3427,6 +3838,32 @@ BEGIN
     _parcel.sequences);
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.land_numbers(_link integer, _parcel switchbackfn_leave_requests.parcel) RETURNS void
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    AS $$
+BEGIN
+  PERFORM "switchbackfn_leave_requests".enter_as_mirror(_link, _parcel.stamps::bigint[]), "switchbackfn_leave_requests".require_same_amendment(_parcel.stamps::bigint[]);
+  PERFORM "switchbackfn_leave_requests".note_sequences(_link, _parcel.sequences::bigint[]);
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.land_own(_link integer, _epoch bigint, _counter bigint, _key text, _written text, _amendment text, _sequences text) RETURNS boolean
     LANGUAGE plpgsql
     AS $$
@@ -3438,7 +3875,7 @@ DECLARE
   _ignored text := concat(pg_advisory_xact_lock_shared(1398227457, 1038803020), pg_advisory_xact_lock_shared(1398227460, 1038803020),
                           set_config('switchback.landing_1038803020', 'on', true), set_config('lc_monetary', 'C', true));
 BEGIN
-  IF _amendment::integer <> "switchbackfn_leave_requests".amendment() OR "switchbackfn_leave_requests".owes() THEN
+  IF _amendment::integer <> "switchbackfn_leave_requests".amendment() OR "switchbackfn_leave_requests".owes() OR "switchbackfn_leave_requests".held_loads() IS NOT NULL THEN
     RETURN false;
   END IF;
   k := _key;
@@ -3464,6 +3901,9 @@ BEGIN
          ELSE "switchbackfn_leave_requests".note_sequences(_link, _sequences::bigint[]) END,
     -- An expression for the end of a call that fires the user's triggers, which may have hidden the server's warnings.
 CASE WHEN current_setting('client_min_messages') = 'error' THEN set_config('client_min_messages', 'warning', false) END);
+  IF "switchbackfn_leave_requests".held_loads() IS NOT NULL THEN
+    PERFORM "switchbackfn_leave_requests".refuse_overtaken_landing();
+  END IF;
   RETURN true;
 EXCEPTION WHEN OTHERS THEN
   RETURN false;
@@ -3496,7 +3936,7 @@ BEGIN
   PERFORM "switchbackfn_leave_requests".require_reconciling(_link, _epoch);
   SELECT p.* INTO _parcel
   FROM (SELECT parcels FROM "switchbackmv_leave_requests".riders WHERE digest = _digest LIMIT 1) r,
-    unnest(convert_from(decode(parcels, 'base64'), getdatabaseencoding())::"switchbackfn_leave_requests".parcel[]) p
+    unnest("switchbackfn_leave_requests".parcels_of(parcels)) p
   WHERE CASE WHEN (p.stamps::bigint[])[16 + 1] = "switchbackfn_leave_requests".amendment() THEN
           (SELECT (0 * 1 + 0 / 1)::integer FROM unnest(p.keys::"switchbackfn_leave_requests".key[]) k LIMIT 1) = _link AND _since <= ANY ((p.stamps::bigint[])[:16]) END;
   IF NOT FOUND THEN
@@ -3520,6 +3960,12 @@ DECLARE
   _refusal "switchbackfn_leave_requests".refusal;
   _ignored pg_catalog.text;
 BEGIN
+  -- It wrote no record, and only tells of its sequences. That needs no decision, since a note that stands alone does no harm.
+  IF _xid OPERATOR(pg_catalog.=) 0 THEN
+    _ignored := pg_catalog.concat(pg_catalog.set_config('lock_timeout', '500ms', true), "switchbackfn_leave_requests".land_numbers(_link, _parcel), -- An expression for the end of a call that fires the user's triggers, which may have hidden the server's warnings.
+CASE WHEN current_setting('client_min_messages') = 'error' THEN set_config('client_min_messages', 'warning', false) END);
+    RETURN NULL;
+  END IF;
   IF (CASE WHEN _parcel.units IS NULL THEN "switchbackfn_leave_requests".land_lone(_link, _parcel) END) IS NOT TRUE THEN
     _refusal := "switchbackfn_leave_requests".store_sealed(_link, _parcel, _steps);
     IF _refusal.reason IS NOT NULL THEN
@@ -3546,6 +3992,15 @@ BEGIN
   RETURN (SELECT quote_ident(conname) FROM pg_constraint WHERE conrelid = 0 AND contypid = to_regtype('"switchbacksql_leave_requests"' || '.latch'));
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.learn_converted(_report bigint[]) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  UPDATE "switchbackmv_leave_requests".drawing SET converted = ARRAY(SELECT unnest(converted) UNION SELECT unnest(names))
+  FROM (SELECT array_agg(name) FROM unnest(ARRAY['public.leave_requests_id_seq']::text[], "switchbackfn_leave_requests".row_of(_report, 3)) t(name, mark) WHERE mark = -1 AND name IS NOT NULL) t(names)
+  WHERE NOT names <@ converted;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.least_epoch() RETURNS bigint
     LANGUAGE plpgsql IMMUTABLE
     AS $$
@@ -3566,34 +4021,6 @@ BEGIN
   RETURN _epoch;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.lend_sequences(_epoch bigint) RETURNS text
-    LANGUAGE plpgsql
-    AS $$
-DECLARE
-  _shifts "switchbackfn_leave_requests".shift[];
-  _skipping oid[] := '{}';
-BEGIN
-  IF false AND "switchbackfn_leave_requests".is_closed_between(_epoch, _epoch) AND NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".loans WHERE lent_at = _epoch) THEN
-    IF to_regclass('"switchback_leave_requests".skips') IS NOT NULL THEN
-      _skipping := ARRAY(SELECT coalesce(to_regclass(k.name), (SELECT seqrelid::regclass FROM pg_sequence WHERE seqrelid = k.id)) FROM "switchback_leave_requests".skips k WHERE name NOT IN (SELECT name FROM "switchbackmv_leave_requests".raised_blocks));
-    END IF;
-    _shifts := ARRAY(
-      SELECT ROW(name, seqmin, high - 100000000, high, true)::"switchbackfn_leave_requests".shift
-      FROM "switchbackmv_leave_requests".links, "switchbackfn_leave_requests".blocks() JOIN pg_sequence ON seqrelid = name::regclass,
-           coalesce(pg_sequence_last_value(seqrelid), seqstart) low,
-           LATERAL (SELECT low + (seqmax / 2 - low / 2) / seqincrement * seqincrement) half(high)
-      WHERE seqmax = start - 1 AND peer_sequences[n] = start AND (seqrelid = ANY (_skipping)) IS NOT TRUE
-        AND NOT "switchbackfn_leave_requests".feeds_others(seqrelid)
-        -- One that no moving column owns may have any user.
-        AND (false OR EXISTS (SELECT FROM pg_depend WHERE (classid, objid, refclassid) = ('pg_class'::regclass, seqrelid, classid)
-                                        AND refobjid = ANY (ARRAY['public.leave_requests']::text[]::regclass[]))));
-    DELETE FROM "switchbackmv_leave_requests".loans;
-    INSERT INTO "switchbackmv_leave_requests".loans SELECT name, _epoch, was.place, was.called, s.place
-    FROM "switchbackfn_leave_requests".shift_sequences(_shifts) was JOIN unnest(_shifts) s USING (name);
-  END IF;
-  RETURN ARRAY(SELECT l FROM "switchbackmv_leave_requests".loans l WHERE lent_at = _epoch);
-END $$;
-
 CREATE FUNCTION switchbackfn_leave_requests.lend_values(_parcel switchbackfn_leave_requests.parcel) RETURNS text
     LANGUAGE plpgsql
     AS $_$
@@ -3605,9 +4032,7 @@ BEGIN
   FOR _table IN
     SELECT to_regclass(c.relation) AS relation, c.identity,
            jsonb_object_agg((r -> 'identity')::text, r -> 'values') AS returned
-    FROM "switchbackfn_leave_requests".additions_in(_parcel) a, "switchbackfn_leave_requests".without_dropped(a.rows, ARRAY(SELECT pg_catalog.concat_ws(' ', 'old 0', attrelid, attnum) FROM "switchback_leave_requests".state, unnest(tables) relation,
-  LATERAL (SELECT attrelid, attnum FROM pg_attribute WHERE attrelid = to_regclass(relation) AND attisdropped OFFSET 0) a
-ORDER BY attrelid, attnum)) r, (
+    FROM "switchbackfn_leave_requests".additions_in(_parcel) a, "switchbackfn_leave_requests".without_dropped(a.rows, ARRAY(TABLE "switchbackfn_leave_requests".unusable_origins)) r, (
       SELECT DISTINCT relation, identity FROM "switchbackfn_leave_requests".added_columns,
         LATERAL (SELECT to_regclass(relation) UNION SELECT relid FROM pg_partition_tree(to_regclass(relation))) p(part)
       JOIN pg_attribute ON attrelid = part
@@ -3641,6 +4066,10 @@ ORDER BY attrelid, attnum)) r, (
   END LOOP;
   RETURN _undoing;
 END $_$;
+
+CREATE FUNCTION switchbackfn_leave_requests.link_in(_entry bigint) RETURNS integer
+    LANGUAGE sql IMMUTABLE
+    RETURN (((_entry & (4095)::bigint))::integer >> 2);
 
 CREATE FUNCTION switchbackfn_leave_requests.links_with_entries() RETURNS SETOF integer
     LANGUAGE plpgsql
@@ -3714,13 +4143,24 @@ BEGIN
       _keys := ARRAY(SELECT ROW(k.*)::"switchbackfn_leave_requests".key FROM unnest(_keys) k WHERE (0 * 1 + 0 / 1)::integer = _link);
     END IF;
     FOREACH _key IN ARRAY _keys LOOP
-      SELECT 1, 'FOUND', -- The epoch of the version v, as clients see it. The scan is planned away. What stays is that the plan depends on the tables.
+      BEGIN
+        SELECT 1, 'FOUND', -- The epoch of the version v, as clients see it. The scan is planned away. What stays is that the plan depends on the tables.
 greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)") THEN "switchbackfn_leave_requests".least_epoch() END), coalesce(v.counter, 0), to_json((SELECT ROW(q."employee_id", q."id", q."first_day", q."days", q."reason", q."status", q."note", q."revision")::"switchbackfn_leave_requests".record FROM (
 SELECT * FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (old)" WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])
 ) q WHERE q."employee_id" = k.k1 AND q."id" = k.k2))::text, "switchbackfn_leave_requests".parts_of(_key)
-      INTO _result
-      FROM (SELECT (_key).*) k LEFT JOIN LATERAL (SELECT epoch, counter FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) v ON true;
-      CONTINUE WHEN _result.record IS NULL;
+        INTO _result
+        FROM (SELECT (_key).*) k LEFT JOIN LATERAL (SELECT epoch, counter FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) v ON true;
+        CONTINUE WHEN _result.record IS NULL;
+      EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error OR internal_error OR feature_not_supported OR syntax_error THEN
+        IF left(SQLSTATE, 2) IN ('XX', '0A', '42') AND NOT -- Whether a value may have caused the error, though its class blames the query or the server. Errors.java says which.
+(SQLSTATE = ANY (ARRAY['42601', '42602', '42622', '0A000', 'XX000']::text[]) AND SQLERRM !~ '^(cache lookup failed|could not open|tuple concurrently|cached plan)') THEN
+          RAISE;
+        END IF;
+        SELECT 1, 'UNREADABLE', -- The epoch of the version v, as clients see it. The scan is planned away. What stays is that the plan depends on the tables.
+greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)") THEN "switchbackfn_leave_requests".least_epoch() END), coalesce(v.counter, 0), '', "switchbackfn_leave_requests".parts_of(_key)
+        INTO _result
+        FROM (SELECT (_key).*) k LEFT JOIN LATERAL (SELECT epoch, counter FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) v ON true;
+      END;
       -- The agent's reply escapes a record once more, which may double it. So a large one comes alone.
       EXIT WHEN _listed > 0 AND octet_length(_result.record) > _largest / 4;
       IF _largest IS NOT NULL AND getdatabaseencoding() <> 'UTF8' THEN
@@ -4022,11 +4462,11 @@ CREATE FUNCTION switchbackfn_leave_requests.lock_lost(_link integer, _run bigint
     AS $$
 BEGIN
   PERFORM pg_advisory_xact_lock_shared(1398227457, 1038803020), pg_advisory_xact_lock_shared(1398227460, 1038803020);
-  IF "switchbackfn_leave_requests".in_slot(_link, _number) <> _xid THEN
+  IF "switchbackfn_leave_requests".xid_in("switchbackfn_leave_requests".in_slot(_number)) <> _xid THEN
     RETURN false;
   END IF;
-  PERFORM pg_advisory_xact_lock(1398227473, "switchbackfn_leave_requests".slot(_link, _number)::integer);
-  RETURN EXISTS (SELECT FROM "switchbackfn_leave_requests".unfinished(_link) u
+  PERFORM pg_advisory_xact_lock(1398227473, "switchbackfn_leave_requests".slot(_number)::integer);
+  RETURN EXISTS (SELECT FROM "switchbackfn_leave_requests".in_flight(_link) u
     WHERE (u.run, u.xid, u.slot, u.state) = (_run, _xid, _number, 'LOST'));
 END $$;
 
@@ -4086,6 +4526,32 @@ BEGIN
       PERFORM FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 FOR NO KEY UPDATE;
     END LOOP;
   END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.lock_sequences(_names text[]) RETURNS text[]
+    LANGUAGE plpgsql
+    SET lock_timeout TO '200ms'
+    AS $$
+DECLARE
+  _name text;
+  _read oid[];
+  _drawn oid[];
+BEGIN
+  SELECT array_agg(relation), array_agg(relation) FILTER (WHERE mode <> 'AccessShareLock') INTO _read, _drawn
+  FROM pg_locks l LEFT JOIN pg_stat_activity USING (pid)
+  WHERE relation IS NOT NULL AND (pid IS NULL OR application_name <> 'switchback')
+    AND l.database = (SELECT oid FROM pg_database WHERE datname = current_database());
+  _names := ARRAY(SELECT name FROM unnest(_names) name WHERE (name::regclass = ANY (_drawn)) IS NOT TRUE);
+  -- The first waits for no backup, but writes the catalog, which has all definitions compared again.
+  FOREACH _name IN ARRAY _names LOOP
+    EXECUTE 'ALTER SEQUENCE ' || _name || (
+      SELECT CASE WHEN oid = ANY (_read) THEN ' CACHE ' || seqcache ELSE ' OWNER TO ' || relowner::regrole END
+      FROM pg_class JOIN pg_sequence ON seqrelid = oid WHERE oid = _name::regclass);
+  END LOOP;
+  RETURN _names;
+EXCEPTION WHEN OTHERS THEN
+  -- Neither a lock nor an event trigger may stop a handoff.
+  RETURN '{}';
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.lock_slices(_wait_ms integer, _link integer, _epochs bigint[]) RETURNS boolean
@@ -4211,15 +4677,21 @@ END $_$;
 CREATE FUNCTION switchbackfn_leave_requests.make_home(_left text) RETURNS void
     LANGUAGE plpgsql
     SET search_path TO 'pg_catalog', 'pg_temp'
-    AS $_$
+    AS $$
 DECLARE
   _boot oid := ('"switchback_leave_requests"' || '.boot')::regclass;
+  _fences oid := ('"switchback_leave_requests"' || '.fences')::regclass;
 BEGIN
+  IF NOT EXISTS (SELECT FROM pg_trigger WHERE (tgrelid, tgname, tgenabled) = (_fences, 'emptied', 'A')) THEN
+    CREATE OR REPLACE TRIGGER emptied AFTER DELETE OR TRUNCATE ON "switchback_leave_requests".fences EXECUTE FUNCTION "switchback_leave_requests".leave_home();
+    ALTER TABLE "switchback_leave_requests".fences ENABLE ALWAYS TRIGGER emptied;
+  END IF;
   EXECUTE format('CREATE OR REPLACE FUNCTION %s.is_at_home(token pg_catalog.text) RETURNS boolean LANGUAGE sql STABLE AS %L', '"switchback_leave_requests"', format(
     'SELECT %L::pg_catalog.regclass::pg_catalog.oid OPERATOR(pg_catalog.=) %s::pg_catalog.oid AND token OPERATOR(pg_catalog.<>) %L'
-    ' AND pg_catalog.starts_with(pg_catalog.pg_relation_filepath(%1$L), %4$L)',
-    '"switchback_leave_requests"' || '.boot', _boot, _left, rtrim(pg_relation_filepath(_boot), '0123456789')));
-END $_$;
+    ' AND pg_catalog.starts_with(pg_catalog.pg_relation_filepath(%s.if_watched(%L, %L)), %L) IS TRUE',
+    '"switchback_leave_requests"' || '.boot', _boot, _left, '"switchback_leave_requests"', '"switchback_leave_requests"' || '.fences',
+    (SELECT xmin FROM pg_trigger WHERE (tgrelid, tgname) = (_fences, 'emptied')), rtrim(pg_relation_filepath(_fences), '0123456789')));
+END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.make_partition(_table regclass, _statement text) RETURNS void
     LANGUAGE plpgsql
@@ -4285,6 +4757,27 @@ BEGIN
   FROM "switchback_leave_requests".trigger_marks JOIN pg_inherits ON pg_partition_root(inhrelid) = to_regclass(relation)
   JOIN pg_trigger g ON g.tgrelid = inhrelid AND g.tgname IN ('switchback_insert', 'switchback_update', 'switchback_delete') ORDER BY 1
   ON CONFLICT DO NOTHING;
+  PERFORM "switchbackfn_leave_requests".watch_for_loads();
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.max_with_room(_sequence regclass, _value bigint) RETURNS bigint
+    LANGUAGE plpgsql
+    SET lock_timeout TO '500ms'
+    AS $$
+DECLARE
+  _max bigint := (SELECT seqmax FROM pg_sequence WHERE seqrelid = _sequence);
+  _most bigint;
+BEGIN
+  IF _value > _max THEN
+    _most := (SELECT most FROM "switchbackfn_leave_requests".blocks() WHERE name::regclass = _sequence AND most > _max);
+    IF _most IS NOT NULL THEN
+      EXECUTE format('ALTER SEQUENCE %s MAXVALUE %s', _sequence, _most);
+    END IF;
+  END IF;
+  RETURN coalesce(_most, _max);
+EXCEPTION WHEN raise_exception OR insufficient_privilege THEN
+  -- No event trigger may stop the way back. The sequence then stops at its cap, and repeats nothing.
+  RETURN _max;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.may_be_ahead(_links integer[]) RETURNS boolean
@@ -4294,9 +4787,8 @@ BEGIN
   IF NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".fences WHERE link = ANY (_links) AND NOT authority) THEN
     RETURN false;
   END IF;
-  RETURN NOT current_setting('track_counts')::boolean OR EXISTS (
-    SELECT FROM unnest("switchbackfn_leave_requests".relations_of(ARRAY(SELECT to_regclass(unnest(tables)) FROM "switchback_leave_requests".state))) id
-    WHERE pg_stat_get_xact_numscans(id) > 0);
+  RETURN CASE WHEN EXISTS (SELECT FROM "switchbackmv_leave_requests".decisions WHERE link = ANY (_links) AND place IS NOT NULL)
+              THEN "switchbackfn_leave_requests".has_read_tables() ELSE false END;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.may_fire_in_turns() RETURNS boolean
@@ -4356,6 +4848,27 @@ BEGIN
           WHERE p.value IS DISTINCT FROM 'null');
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.merged(_note bigint[], _report bigint[]) RETURNS bigint[]
+    LANGUAGE plpgsql STABLE
+    AS $$
+DECLARE
+  _handed text[] := "switchbackfn_leave_requests".handed();
+BEGIN
+  RETURN (
+    SELECT ARRAY[array_agg(CASE WHEN told IS NULL THEN known WHEN told_in > known_in THEN told
+                                WHEN told_in < known_in AND is_handed THEN known ELSE greatest(known, told) END),
+                 array_agg(-greatest(known_in, CASE WHEN told IS NOT NULL THEN told_in END))]
+    FROM unnest(ARRAY['public.leave_requests_id_seq']::text[], "switchbackfn_leave_requests".row_of(_note, 1), "switchbackfn_leave_requests".row_of(_note, 2), "switchbackfn_leave_requests".row_of(_report, 1), "switchbackfn_leave_requests".row_of(_report, 2))
+           t(name, known, known_round, told, told_round),
+      LATERAL (SELECT name IN (SELECT unnest(_handed)) AS is_handed, -coalesce(known_round, 0) AS known_in) k,
+      LATERAL (SELECT CASE WHEN is_handed OR NOT true THEN -coalesce(told_round, _report[2][1], 0) ELSE 0 END AS told_in) r
+    WHERE name IS NOT NULL);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.micros_of(_time timestamp with time zone) RETURNS bigint
+    LANGUAGE sql STABLE
+    RETURN (EXTRACT(epoch FROM _time) * (1000000)::numeric);
+
 CREATE FUNCTION switchbackfn_leave_requests.misfits_between(_link integer, _from text[], _ends text[]) RETURNS SETOF text[]
     LANGUAGE plpgsql STABLE
     SET search_path TO '$user', 'public', 'pg_temp'
@@ -4389,17 +4902,16 @@ UNION ALL (SELECT t.* FROM "switchbackmv_leave_requests".misfits t WHERE _after.
 UNION ALL (SELECT t.* FROM "switchbackmv_leave_requests".misfits t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL  AND link = _link)) m;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.must_prepare(_only_its_row boolean) RETURNS boolean
+CREATE FUNCTION switchbackfn_leave_requests.must_prepare(_wrote_own_tables boolean) RETURNS boolean
     LANGUAGE plpgsql
     AS $$
 DECLARE
   _role name := coalesce(nullif(current_setting('role'), 'none'), session_user);
   _what text := CASE WHEN current_setting('transaction_isolation') = 'serializable' THEN 'is serializable'
-                     WHEN _only_its_row THEN NULL
-                     WHEN "switchbackfn_leave_requests".has_written_own_tables() THEN 'also writes other tables' END;
+                     WHEN _wrote_own_tables THEN 'also writes other tables' END;
 BEGIN
   IF false THEN
-    PERFORM "switchbackfn_leave_requests".require_unaltered(_what IS NOT NULL AND "switchbackfn_leave_requests".has_written_own_tables());
+    PERFORM "switchbackfn_leave_requests".require_unaltered(_wrote_own_tables);
   END IF;
   IF _what IS NULL THEN
     RETURN false;
@@ -4433,9 +4945,16 @@ BEGIN
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.never_called() RETURNS trigger
-    LANGUAGE plpgsql
+    LANGUAGE plpgsql SECURITY DEFINER
+    SET search_path TO 'pg_catalog', 'pg_temp'
     AS $$
 BEGIN
+  IF "switchbackfn_leave_requests".has_left_keys() THEN
+    IF current_setting('switchback.landing_1038803020', true) IS DISTINCT FROM 'on' AND "switchbackfn_leave_requests".has_unfinished_action(TG_RELID, TG_OP) THEN
+      RAISE serialization_failure USING HINT = 'Retry it once the transactions that are reading this store have ended. switchback status names them.',
+        MESSAGE = format('switchback: the foreign keys of %s cannot act as in the old store yet', TG_RELID::regclass);
+    END IF;
+  END IF;
   RETURN NULL;
 END $$;
 
@@ -4456,13 +4975,28 @@ BEGIN
   RETURN _keys;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.next_round(_past bigint DEFAULT 0) RETURNS bigint
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RETURN "switchbackfn_leave_requests".count_up('"switchbackmv_leave_requests".round', greatest(_past - "switchbackfn_leave_requests".round(), 0) + 1);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.note_all_sent(_link integer, _epoch bigint) RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  PERFORM "switchbackfn_leave_requests".note_heard(_link, _epoch);
+  RETURN EXISTS (SELECT FROM "switchbackmv_leave_requests".links WHERE doubt AND link NOT IN (SELECT link FROM "switchbackmv_leave_requests".heard JOIN "switchbackfn_leave_requests".running ON run = token));
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.note_blocks_opened(_link integer) RETURNS void
     LANGUAGE plpgsql
     AS $$
 BEGIN
-  -- A design of format 1 gives no start, and has the cap just below it.
-  PERFORM "switchbackfn_leave_requests".note_sequences(_link, ARRAY(SELECT coalesce(start, seqmax) FROM "switchbackfn_leave_requests".blocks() JOIN pg_sequence ON seqrelid = name::regclass ORDER BY n))
-  WHERE true AND true;
+  PERFORM "switchbackfn_leave_requests".require_none_shared() WHERE true AND true AND NOT false;
+  PERFORM "switchbackfn_leave_requests".note_sequences(_link, ARRAY(SELECT CASE WHEN name <> ALL (handed) THEN start END FROM "switchbackfn_leave_requests".blocks(), "switchbackfn_leave_requests".handed() ORDER BY n))
+  WHERE true;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.note_changed(_link integer, _keys switchbackfn_leave_requests.key[], OUT _writer xid) RETURNS xid
@@ -4573,17 +5107,58 @@ BEGIN
   END IF;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.note_loans(_epoch bigint, _loans text) RETURNS void
+CREATE FUNCTION switchbackfn_leave_requests.note_keys_left() RETURNS void
     LANGUAGE plpgsql
     AS $$
 BEGIN
-  IF "switchbackfn_leave_requests".is_closed_between(0, _epoch - 1) THEN
-    DELETE FROM "switchbackmv_leave_requests".loans WHERE returned_at < _epoch;
-    INSERT INTO "switchbackmv_leave_requests".loans SELECT name, lent_at, place, called, high, NULL, (SELECT token FROM "switchbackfn_leave_requests".running)
-    FROM unnest(_loans::"switchbackmv_leave_requests".loans[]) WHERE pg_sequence_last_value(name::regclass) IS NULL ON CONFLICT DO NOTHING;
-    PERFORM "switchbackfn_leave_requests".note_sequences(0, ARRAY(
-      SELECT high FROM "switchbackfn_leave_requests".blocks() LEFT JOIN unnest(_loans::"switchbackmv_leave_requests".loans[]) l USING (name) ORDER BY n));
+  IF EXISTS (TABLE "switchbackfn_leave_requests".unfinished_keys) <> "switchbackfn_leave_requests".has_left_keys() THEN
+    EXECUTE format('CREATE OR REPLACE FUNCTION %s.has_left_keys() RETURNS boolean LANGUAGE sql STABLE AS %L', '"switchbackfn_leave_requests"', 'SELECT ' || (NOT "switchbackfn_leave_requests".has_left_keys()));
   END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.note_missing_parts(_link integer, _riders switchbackfn_leave_requests.riders) RETURNS void
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    AS $$
+BEGIN
+  INSERT INTO "switchback_leave_requests".repairs (label, rows)
+  SELECT own ->> 'keys', missing
+  FROM unnest("switchbackfn_leave_requests".parcels_of(_riders.parcels)) p, LATERAL (
+    SELECT p.records::jsonb || jsonb_build_object('link', _link) WHERE p.stamps IS NULL
+    UNION ALL
+    SELECT jsonb_build_object('link', (0 * 1 + 0 / 1)::integer, 'missing_part', jsonb_build_object(
+      'dataset', 'leave_requests', 'keys', p.keys, 'epochs', p.epochs, 'counters', p.counters, 'records', p.records))
+    FROM unnest((p.keys::"switchbackfn_leave_requests".key[])[:1]) k
+    WHERE (SELECT coalesce(max(m.readmit), 0) FROM "switchbackmv_leave_requests".marks m WHERE m.link = (0 * 1 + 0 / 1)::integer) <= ANY ((p.stamps::bigint[])[:16])) m(missing),
+    coalesce(missing -> 'taken_back', missing -> 'missing_part') own
+  WHERE CASE WHEN missing -> 'before_readmit' IS NULL THEN "switchbackfn_leave_requests".lacks_part(own)
+             ELSE (missing ->> 'before_readmit')::bigint > ALL (SELECT readmit FROM "switchbackmv_leave_requests".marks WHERE link = _link) END
+    AND NOT EXISTS (SELECT FROM "switchback_leave_requests".repairs WHERE label = own ->> 'keys' AND rows = missing);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.note_offer(_link integer, _offer text) RETURNS void
+    LANGUAGE plpgsql
+    SET lock_timeout TO '2s'
+    AS $$
+BEGIN
+  PERFORM pg_advisory_xact_lock_shared(1398227457, 1038803020), "switchbackfn_leave_requests".note_sequences(_link, (_offer::"switchbackfn_leave_requests".offer).report);
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.note_port_writer() RETURNS void
@@ -4640,26 +5215,39 @@ BEGIN
   INSERT INTO "switchback_leave_requests".forms SELECT 'owed', 0, '{}' FROM now JOIN "switchback_leave_requests".forms was USING (kind) WHERE was.form <> now.form LIMIT 1 ON CONFLICT DO NOTHING;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.note_saved(_keys switchbackfn_leave_requests.key[]) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  INSERT INTO "switchbackfn_leave_requests".loads_saved SELECT DISTINCT k.*, ("switchbackfn_leave_requests".held_loads())[1] FROM unnest(_keys) k
+  ON CONFLICT (k1, k2) DO UPDATE SET mark = excluded.mark;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.note_sequences(_link integer, _peer bigint[]) RETURNS void
     LANGUAGE plpgsql
     AS $$
 BEGIN
-  PERFORM "switchbackfn_leave_requests".keep_ahead_of(_peer) WHERE true;
-  UPDATE "switchbackmv_leave_requests".links SET peer_sequences = ARRAY(SELECT greatest(known, told) FROM unnest(peer_sequences, _peer) s(known, told))
-  WHERE link = _link AND EXISTS (SELECT FROM unnest(peer_sequences, _peer) s(known, told) WHERE greatest(known, told) IS DISTINCT FROM known);
+  IF false THEN
+    PERFORM "switchbackfn_leave_requests".learn_converted(_peer);
+  END IF;
+  UPDATE "switchbackmv_leave_requests".links SET peer_sequences = "switchbackfn_leave_requests".merged(peer_sequences, _peer)
+  WHERE link = _link AND true AND "switchbackfn_leave_requests".merged(peer_sequences, _peer) IS DISTINCT FROM peer_sequences;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.note_sequences_ahead(_link integer, _peer bigint[]) RETURNS void
     LANGUAGE plpgsql
     AS $$
 BEGIN
-  IF EXISTS (SELECT FROM "switchbackmv_leave_requests".links, unnest(peer_sequences, _peer) s(known, told)
-             WHERE link = _link AND greatest(known, told) IS DISTINCT FROM known) THEN
-    PERFORM "switchbackfn_leave_requests".note_sequences(_link, ARRAY(
-      SELECT _peer[n] + CASE WHEN _peer[n] < start THEN 0 ELSE least(1000, greatest(most - greatest(_peer[n], 0), 0) / 256) END
-      FROM "switchbackfn_leave_requests".blocks() ORDER BY n));
-  ELSE
-    PERFORM "switchbackfn_leave_requests".keep_ahead_of(_peer);
+  IF true AND array_ndims(_peer) = 1 THEN
+    -- The new store still has 0.6's functions, which let a setval take it below its block.
+    PERFORM "switchbackfn_leave_requests".step_past(name::regclass, value) FROM "switchbackfn_leave_requests".values_in(_peer) JOIN "switchbackfn_leave_requests".blocks() USING (name) WHERE value < start;
+  END IF;
+  IF (SELECT "switchbackfn_leave_requests".merged(peer_sequences, _peer) IS DISTINCT FROM peer_sequences FROM "switchbackmv_leave_requests".links WHERE link = _link) THEN
+    PERFORM "switchbackfn_leave_requests".learn_converted(_peer) WHERE false;
+    PERFORM "switchbackfn_leave_requests".note_sequences(_link, "switchbackfn_leave_requests".report_of(array_agg(
+      CASE WHEN name <> ALL (handed) THEN value + least(1000, greatest(most - greatest(value, 0), 0) / 256)
+           ELSE "switchbackfn_leave_requests".ahead_of(name, value, 32) END ORDER BY n), max(round)))
+    FROM "switchbackfn_leave_requests".values_in(_peer) JOIN "switchbackfn_leave_requests".blocks() USING (name, n), "switchbackfn_leave_requests".handed();
   END IF;
 END $$;
 
@@ -4752,7 +5340,11 @@ CREATE FUNCTION switchbackfn_leave_requests.note_unreported(_link integer) RETUR
     LANGUAGE plpgsql
     AS $$
 BEGIN
-  PERFORM "switchbackfn_leave_requests".note_sequences(_link, "switchbackfn_leave_requests".with_unreported(peer_sequences)) FROM "switchbackmv_leave_requests".links WHERE link = _link;
+  PERFORM "switchbackfn_leave_requests".note_sequences(_link, ARRAY[
+    array_agg(CASE WHEN name <> ALL (handed) THEN "switchbackfn_leave_requests".past_unreported(value, most)
+                   WHEN NOT draws THEN "switchbackfn_leave_requests".ahead_of(name, value, 1000) END ORDER BY n), array_agg(-v.round ORDER BY n)])
+  FROM "switchbackmv_leave_requests".links, "switchbackfn_leave_requests".values_in(peer_sequences) v JOIN "switchbackfn_leave_requests".blocks() USING (name, n), "switchbackfn_leave_requests".handed(), "switchbackfn_leave_requests".draws()
+  WHERE link = _link;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.note_unsent() RETURNS void
@@ -4906,6 +5498,13 @@ BEGIN
   HAVING max(epoch) > pg_sequence_last_value(('"switchbackmv_leave_requests"' || '.written_alone')::regclass);
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.noted_round() RETURNS bigint
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN (SELECT coalesce(max(v.round), 0) FROM "switchbackmv_leave_requests".links, "switchbackfn_leave_requests".values_in(peer_sequences) v, "switchbackfn_leave_requests".handed() WHERE name = ANY (handed));
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.notice_overhaul() RETURNS void
     LANGUAGE plpgsql
     AS $$
@@ -4930,6 +5529,7 @@ BEGIN
   IF NOT "switchback_leave_requests".is_at_home('none') THEN
     PERFORM "switchbackfn_leave_requests".make_home(coalesce(_left, ''));
   END IF;
+  PERFORM "switchbackfn_leave_requests".watch_for_loads();
   PERFORM "switchbackfn_leave_requests".turn_gate(true);
 END $$;
 
@@ -4945,6 +5545,32 @@ CREATE FUNCTION switchbackfn_leave_requests.nulls_for_objects(_fields jsonb) RET
     AS $$
 BEGIN
   RETURN (SELECT coalesce(jsonb_object_agg(key, NULL::text), '{}') FROM jsonb_each(_fields) WHERE jsonb_typeof(value) = 'object');
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.offer_ceilings(_link integer) RETURNS text
+    LANGUAGE plpgsql
+    SET lock_timeout TO '500ms'
+    AS $$
+DECLARE
+  _ignored text := pg_advisory_xact_lock_shared(1398227457, 1038803020);
+  _held "switchbackmv_leave_requests".drawing := (SELECT d FROM "switchbackmv_leave_requests".drawing d);
+  _places bigint[];
+BEGIN
+  -- A disk that has yet to be compared must not get ahead of the other store's rounds.
+  IF NOT EXISTS (SELECT FROM "switchbackfn_leave_requests".valid_fences WHERE link = _link AND NOT alone AND (authority OR true))
+     OR EXISTS (SELECT FROM "switchbackmv_leave_requests".links WHERE doubt OR link = _link AND reconciling) THEN
+    RETURN NULL;
+  END IF;
+  PERFORM "switchbackfn_leave_requests".return_to_blocks("switchbackfn_leave_requests".strayed(ARRAY['public.leave_requests_id_seq']::text[])) WHERE true AND NOT true;
+  _places := "switchbackfn_leave_requests".places(true);
+  IF _held.round IS DISTINCT FROM "switchbackfn_leave_requests".round()
+     OR EXISTS (SELECT FROM unnest(_places, _held.low, _held.high) s(place, low, high) WHERE place IS NOT NULL AND (place BETWEEN low AND high) IS NOT TRUE)
+     OR _held.granted_at NOT BETWEEN clock_timestamp() - interval '900 ms' AND clock_timestamp() AND "switchbackfn_leave_requests".ceilings_for(_places) <> _held.high THEN
+    _held.round := "switchbackfn_leave_requests".next_round();
+    _held.low := "switchbackfn_leave_requests".places(true);
+    _held.high := "switchbackfn_leave_requests".ceilings_for(_held.low);
+  END IF;
+  RETURN ROW("switchbackfn_leave_requests".report_of(_held.high, _held.round), _held.low, _held.high)::"switchbackfn_leave_requests".offer;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.old_is_ahead() RETURNS boolean
@@ -4989,10 +5615,6 @@ BEGIN
   IF _fit AND (_occasion = 'READMIT' OR _occasion = 'CONTRACT' AND EXISTS (TABLE "switchbackfn_leave_requests".late_keys)) THEN
     PERFORM "switchbackfn_leave_requests".refuse_for_other_links() FROM "switchbackmv_leave_requests".links WHERE doubt AND link <> _link;
   END IF;
-  -- The old store may have drawn since this one's sequences were set.
-  IF true AND NOT true AND EXISTS (SELECT FROM "switchbackfn_leave_requests".valid_fences WHERE link = _link AND epoch < _epochs[bucket + 1] AND NOT authority) THEN
-    PERFORM "switchbackfn_leave_requests".return_to_blocks();
-  END IF;
   IF NOT _fit AND _occasion = 'CONTRACT' THEN
     RAISE SQLSTATE 'SB409' USING MESSAGE = 'the new store no longer holds every record, so nothing was dropped';
   END IF;
@@ -5005,6 +5627,7 @@ BEGIN
     RETURN;
   END IF;
   PERFORM "switchbackfn_leave_requests".give_keys() WHERE _fit AND NOT true;
+  PERFORM "switchbackfn_leave_requests".begin_drawing(_link) WHERE _fit;
   -- The old store may be behind by then, so it must never be the mirror again.
   IF _occasion = 'CONTRACT' THEN
     PERFORM "switchbackfn_leave_requests".serve_alone(_link, _epochs[1]);
@@ -5055,6 +5678,16 @@ BEGIN
   EXECUTE (SELECT coalesce(string_agg(format('ALTER TRIGGER %I ON %s RENAME TO %I;', tgname, parent, wanted), ''), '') FROM "switchbackfn_leave_requests".misplaced_triggers);
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.other_moves() RETURNS SETOF text
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN QUERY
+    SELECT format('%I', n.nspname) FROM pg_proc p JOIN pg_namespace n ON n.oid = p.pronamespace, pg_namespace own
+    WHERE p.proname = 'other_moves' AND starts_with(n.nspname, 'switchbackfn_')
+      AND own.oid = '"switchbackfn_leave_requests"'::regnamespace AND n.oid <> own.oid AND n.nspowner = own.nspowner;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.outwait_readmit(_slices integer[]) RETURNS boolean
     LANGUAGE plpgsql
     AS $$
@@ -5064,8 +5697,10 @@ BEGIN
   WHILE extract(epoch FROM clock_timestamp()) < (SELECT last_value FROM "switchbackfn_leave_requests".reopens_by) AND EXISTS (
     SELECT FROM "switchbackfn_leave_requests".valid_fences f JOIN "switchbackmv_leave_requests".links l USING (link) WHERE slice = ANY (_slices) AND NOT authority AND epoch = readmit)
   LOOP
-    -- Its snapshot would never show the store open.
-    IF current_setting('transaction_isolation') NOT LIKE 'read%committed' THEN
+    -- A writer that the open store would refuse has nothing to wait for.
+    PERFORM "switchbackfn_leave_requests".admit_writer(ARRAY(SELECT f FROM "switchbackmv_leave_requests".fences f WHERE slice = ANY (_slices))) WHERE NOT _waited AND NOT "switchbackfn_leave_requests".is_port();
+    -- An earlier snapshot would never show the store open.
+    IF current_setting('transaction_isolation') NOT LIKE 'read%committed' OR "switchbackfn_leave_requests".holds_up_an_agent() THEN
       RAISE serialization_failure USING MESSAGE = 'switchback: a readmit is under way', HINT = 'Retry the transaction.';
     END IF;
     PERFORM pg_sleep(0.01);
@@ -5099,6 +5734,28 @@ END $$;
 CREATE FUNCTION switchbackfn_leave_requests.owes() RETURNS boolean
     LANGUAGE sql STABLE
     AS $$SELECT false$$;
+
+CREATE FUNCTION switchbackfn_leave_requests.owes_ceilings(_link integer, _has_parcel boolean) RETURNS boolean
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN (SELECT CASE WHEN round IS DISTINCT FROM "switchbackfn_leave_requests".round() THEN true WHEN _has_parcel THEN false
+                      ELSE EXISTS (SELECT FROM unnest("switchbackfn_leave_requests".places(false), d.low, d.high) s(place, low, high)
+                                   WHERE place IS NOT NULL AND (place BETWEEN low AND high) IS NOT TRUE) END
+          FROM "switchbackmv_leave_requests".drawing d)
+     AND EXISTS (SELECT FROM "switchbackmv_leave_requests".fences JOIN "switchbackmv_leave_requests".links USING (link) WHERE link = _link AND authority AND NOT alone AND NOT reconciling);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.own_slot() RETURNS regclass
+    LANGUAGE plpgsql
+    AS $_$
+BEGIN
+  RETURN (
+    SELECT c.oid FROM pg_class c JOIN pg_locks l ON (l.classid, l.objid, l.objsubid) = (1398227473, c.oid, 2)
+    WHERE c.oid = nullif(current_setting('switchback.sealed_in_1038803020', true), '')::oid AND c.relnamespace = '"switchbackmv_leave_requests"'::regnamespace
+      AND c.relname ~ '^slot_[1-9]\d*$' AND l.pid = pg_backend_pid() AND l.mode = 'ExclusiveLock'
+      AND NOT "switchbackfn_leave_requests".is_lost("switchbackfn_leave_requests".xid_in(pg_sequence_last_value(c.oid))));
+END $_$;
 
 CREATE FUNCTION switchbackfn_leave_requests.own_style(_name text) RETURNS text
     LANGUAGE plpgsql IMMUTABLE
@@ -5413,7 +6070,6 @@ CREATE FUNCTION switchbackfn_leave_requests.pack_with_riders(_link integer, _key
 DECLARE
   _parcel "switchbackfn_leave_requests".parcel;
   _others "switchbackfn_leave_requests".parcel[] := '{}';
-  _now xid8 := pg_snapshot_xmax(pg_current_snapshot());
 BEGIN
   IF 1 > 1 THEN
     _others := ARRAY(
@@ -5424,11 +6080,7 @@ BEGIN
     RETURN "switchbackfn_leave_requests".pack(_link, _keys, NULL);
   END IF;
   _parcel := "switchbackfn_leave_requests".pack(_link, ARRAY(SELECT ROW(k.*)::"switchbackfn_leave_requests".key FROM unnest(_keys) k WHERE (0 * 1 + 0 / 1)::integer = _link), NULL);
-  _parcel.settled := ROW(
-    (SELECT token FROM "switchbackfn_leave_requests".running), _now,
-    CASE WHEN EXISTS (SELECT FROM "switchbackmv_leave_requests".links WHERE doubt) THEN NULL WHEN _of_all THEN _now
-         ELSE (SELECT "switchbackfn_leave_requests".oldest_poster(link) FROM "switchbackmv_leave_requests".links WHERE link <> _link ORDER BY 1 LIMIT 1) END,
-    encode(convert_to(_others::text, getdatabaseencoding()), 'base64'));
+  _parcel.settled := "switchbackfn_leave_requests".riding(_link, _others, _of_all);
   RETURN _parcel;
 END $$;
 
@@ -5512,6 +6164,12 @@ BEGIN
   RETURN _fitting;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.parcels_of(_riders text) RETURNS switchbackfn_leave_requests.parcel[]
+    LANGUAGE sql STABLE
+    AS $$
+  SELECT convert_from(decode(_riders, 'base64'), getdatabaseencoding())::"switchbackfn_leave_requests".parcel[]
+$$;
+
 CREATE FUNCTION switchbackfn_leave_requests.park(_name text, _table text, _same_row text, _assignments text[], _rows anyarray, _columns bit varying[]) RETURNS void
     LANGUAGE plpgsql
     AS $_$
@@ -5586,6 +6244,12 @@ BEGIN
     HAVING bool_or(coalesce(pg_partition_root(conrelid), conrelid) <> ALL ((SELECT ARRAY['public.leave_requests']::text[]::regclass[])::regclass[]) OR "switchbackfn_leave_requests".hear_of_updates(ARRAY[conrelid])) IS NOT TRUE;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.part_of(_keys switchbackfn_leave_requests.key[], _epochs bigint[], _counters bigint[]) RETURNS jsonb
+    LANGUAGE sql STABLE
+    AS $$
+  SELECT jsonb_build_object('dataset', 'leave_requests', 'keys', _keys::text, 'epochs', _epochs::text, 'counters', _counters::text)
+$$;
+
 CREATE FUNCTION switchbackfn_leave_requests.part_of_backlog(_link integer, _after bigint, _limit integer) RETURNS switchbackfn_leave_requests.parcel
     LANGUAGE plpgsql
     SET search_path TO '$user', 'public', 'pg_temp'
@@ -5622,8 +6286,46 @@ BEGIN
     _keys[_n] := _next.key;
   END LOOP;
   RETURN CASE WHEN _keys IS NOT NULL
-              THEN "switchbackfn_leave_requests".pack(_link, _keys[:coalesce("switchbackfn_leave_requests".parcelful(_keys), _limit)], NULL) END;
+              THEN "switchbackfn_leave_requests".with_other_moves(_link, "switchbackfn_leave_requests".pack(_link, _keys[:coalesce("switchbackfn_leave_requests".parcelful(_keys), _limit)], NULL)) END;
 END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.parts_from_before(_since xid) RETURNS SETOF jsonb
+    LANGUAGE plpgsql STABLE
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    AS $$
+BEGIN
+  RETURN QUERY
+    SELECT "switchbackfn_leave_requests".part_of(array_agg(ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key), array_agg(k.epoch), array_agg(k.counter))
+    FROM (SELECT *, row_number() OVER () / 1000 AS page FROM "switchbackmv_leave_requests".outbox WHERE age(poster::xid) > age(_since)) k GROUP BY page;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.parts_in_other_moves(_xids bigint[]) RETURNS TABLE(writer bigint, part jsonb)
+    LANGUAGE plpgsql STABLE
+    AS $_$
+DECLARE
+  _other text;
+BEGIN
+  FOR _other IN SELECT "switchbackfn_leave_requests".other_moves() LOOP
+    RETURN QUERY EXECUTE format('SELECT * FROM %s.unsettled_parts($1)', _other) USING _xids;
+  END LOOP;
+END $_$;
 
 CREATE FUNCTION switchbackfn_leave_requests.parts_of(k switchbackfn_leave_requests.key) RETURNS text[]
     LANGUAGE sql STABLE
@@ -5640,6 +6342,10 @@ BEGIN
   END IF;
   RETURN pg_catalog.current_query() IS NULL OR EXISTS (SELECT FROM pg_catalog.pg_inherits WHERE inhrelid OPERATOR(pg_catalog.=) _table);
 END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.past_unreported(_value bigint, _most bigint) RETURNS bigint
+    LANGUAGE sql IMMUTABLE
+    RETURN (_value + LEAST((10000000)::bigint, (GREATEST((_most - GREATEST(_value, (0)::bigint)), (0)::bigint) / 256)));
 
 CREATE FUNCTION switchbackfn_leave_requests.pin_settings(_values text[]) RETURNS text
     LANGUAGE plpgsql
@@ -5675,12 +6381,18 @@ BEGIN
   RETURN ARRAY[pg_catalog.current_setting('search_path'), pg_catalog.current_setting('timezone'), pg_catalog.current_setting('datestyle'), pg_catalog.current_setting('intervalstyle'), pg_catalog.current_setting('extra_float_digits'), pg_catalog.current_setting('bytea_output'), pg_catalog.current_setting('work_mem'), pg_catalog.current_setting('enable_seqscan'), pg_catalog.current_setting('enable_bitmapscan'), pg_catalog.current_setting('jit'), pg_catalog.current_setting('max_parallel_workers_per_gather'), pg_catalog.current_setting('plan_cache_mode'), pg_catalog.current_setting('standard_conforming_strings'), pg_catalog.current_setting('array_nulls'), pg_catalog.current_setting('transform_null_equals'), pg_catalog.current_setting('quote_all_identifiers'), pg_catalog.current_setting('xmloption'), pg_catalog.current_setting('lock_timeout')];
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.place_of(_sequence text, OUT _place bigint) RETURNS bigint
+CREATE FUNCTION switchbackfn_leave_requests.place_of(_sequence regclass) RETURNS bigint
     LANGUAGE plpgsql
-    AS $$
+    AS $_$
+DECLARE
+  _place bigint := pg_sequence_last_value(_sequence);
 BEGIN
-  EXECUTE 'SELECT last_value FROM ' || _sequence INTO _place;
-END $$;
+  IF _place IS NULL THEN
+    EXECUTE format('SELECT greatest(last_value - CASE WHEN is_called THEN 0 ELSE seqincrement::numeric END, -9223372036854775807)'
+                   ' FROM %s, pg_catalog.pg_sequence WHERE seqrelid = $1', _sequence) INTO _place USING _sequence;
+  END IF;
+  RETURN _place;
+END $_$;
 
 CREATE FUNCTION switchbackfn_leave_requests.place_of_mark(_link integer, _readmit bigint, _in_old bigint, _in_new bigint, _amendment integer) RETURNS bigint
     LANGUAGE sql STABLE
@@ -5689,6 +6401,27 @@ CREATE FUNCTION switchbackfn_leave_requests.place_of_mark(_link integer, _readmi
   WHERE link = _link AND readmit = _readmit AND in_old >= _in_old AND in_new >= _in_new AND whole_after <= place
     AND _amendment = "switchbackfn_leave_requests".amendment()
 $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.places(_exact boolean) RETURNS bigint[]
+    LANGUAGE plpgsql
+    SET lock_timeout TO '20ms'
+    AS $$
+DECLARE
+  _idle text[] := CASE WHEN "switchbackfn_leave_requests".draws() THEN '{}' ELSE "switchbackfn_leave_requests".handed() END;
+  _altered oid[] := '{}';
+BEGIN
+  LOOP
+    BEGIN
+      RETURN ARRAY(SELECT CASE WHEN name = ANY (_idle) OR name::regclass = ANY (_altered) THEN NULL
+                               WHEN _exact THEN "switchbackfn_leave_requests".place_of(name::regclass) ELSE pg_sequence_last_value(name::regclass) END
+                   FROM unnest(ARRAY['public.leave_requests_id_seq']::text[]) name);
+    EXCEPTION WHEN lock_not_available THEN
+      _altered := _altered || ARRAY(
+        SELECT relation FROM pg_locks WHERE mode IN ('ShareRowExclusiveLock', 'AccessExclusiveLock') AND locktype = 'relation'
+          AND database = (SELECT oid FROM pg_database WHERE datname = current_database()));
+    END;
+  END LOOP;
+END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.plain_chunk_end(_after switchbackfn_leave_requests.key, _range_end text[], _size integer, _room bigint) RETURNS text[]
     LANGUAGE plpgsql STABLE
@@ -6149,48 +6882,6 @@ BEGIN
   DELETE FROM "switchbackmv_leave_requests".added WHERE rows = '[]';
 END $$;
 
-CREATE TABLE switchbackmv_leave_requests.raised_blocks (
-    name text NOT NULL,
-    start bigint NOT NULL,
-    own_max bigint NOT NULL
-);
-
-CREATE FUNCTION switchbackfn_leave_requests.raise_blocks(_raised switchbackmv_leave_requests.raised_blocks[]) RETURNS void
-    LANGUAGE plpgsql
-    SET lock_timeout TO '500ms'
-    SET client_min_messages TO 'warning'
-    AS $$
-DECLARE
-  _s record;
-BEGIN
-  FOR _s IN
-    SELECT name, r.start, r.own_max, b.most, n FROM unnest(_raised) r JOIN "switchbackfn_leave_requests".blocks() b USING (name) WHERE r.start > b.start ORDER BY n
-  LOOP
-    INSERT INTO "switchbackmv_leave_requests".raised_blocks VALUES (_s.name, _s.start, _s.own_max) ON CONFLICT (name) DO UPDATE SET start = _s.start;
-    CONTINUE WHEN NOT true;
-    CREATE TABLE IF NOT EXISTS "switchback_leave_requests".skips (
-      name text PRIMARY KEY,
-      id oid NOT NULL,           -- finds it once it has been renamed
-      cap bigint NOT NULL,       -- the last value before those to skip
-      given bigint NOT NULL,     -- the last of them
-      due bigint NOT NULL,       -- it skips once it has come this far
-      resume bigint NOT NULL,
-      own_max bigint);           -- its MAXVALUE, unless that was its type's
-    DELETE FROM "switchback_leave_requests".skips k WHERE coalesce(to_regclass(k.name), (SELECT seqrelid::regclass FROM pg_sequence WHERE seqrelid = k.id)) = _s.name::regclass;
-    INSERT INTO "switchback_leave_requests".skips
-    SELECT _s.name, seqrelid, _s.start - 1, _s.start, _s.start - least(_s.start, _s.most - _s.start) / 8, _s.start, nullif(_s.own_max, (2::numeric ^ (8 * t.typlen - 1) - 1)::bigint)
-    FROM pg_sequence JOIN pg_type t ON t.oid = seqtypid WHERE seqrelid = _s.name::regclass;
-    EXECUTE format('ALTER SEQUENCE %s MAXVALUE %s', _s.name, _s.start - 1);
-    PERFORM "switchbackfn_leave_requests".note_sequences(0, array_fill(NULL::bigint, ARRAY[_s.n::integer - 1]) || _s.start);
-  END LOOP;
-EXCEPTION
-  WHEN lock_not_available OR deadlock_detected THEN
-    RAISE SQLSTATE 'SB503' USING MESSAGE = 'a sequence is in use';
-  WHEN raise_exception OR insufficient_privilege THEN
-    -- No event trigger may stop a handoff.
-    RETURN;
-END $$;
-
 CREATE FUNCTION switchbackfn_leave_requests.raise_fences(_epochs bigint[], _authorities bigint[], _boot text, _close boolean) RETURNS void
     LANGUAGE plpgsql
     AS $$
@@ -6211,7 +6902,8 @@ CREATE FUNCTION switchbackfn_leave_requests.raise_floor(_floor bigint) RETURNS b
     LANGUAGE plpgsql
     AS $$
 BEGIN
-  PERFORM "switchbackfn_leave_requests".lock_writers(20);
+  -- Where every slice is closed, the wait holds nobody up, and the writers that sleep there need a moment to give way.
+  PERFORM "switchbackfn_leave_requests".lock_writers(CASE WHEN EXISTS (SELECT FROM "switchbackfn_leave_requests".valid_fences WHERE authority) THEN 20 ELSE 2000 END);
   PERFORM setval('"switchbackmv_leave_requests".floor', greatest(_floor, coalesce(pg_sequence_last_value('"switchbackmv_leave_requests".floor'), 0)));
   RETURN true;
 EXCEPTION WHEN lock_not_available THEN
@@ -6779,7 +7471,8 @@ CASE WHEN (-- Of the _context's line for the innermost function. The server's ot
      WHEN SQLSTATE LIKE 'P0%' THEN 'a function of the mapping raised an error'
      ELSE regexp_replace(regexp_replace(SQLERRM, '("|[^ -~]).*("|[^ -~])', '"..."'), ': [-0-9].*', ': ...') END
               WHEN SQLSTATE = 'SB421' THEN 'a foreign key or trigger would write another dataset, which this store may not write now'
-              WHEN class <> ALL (ARRAY['0A', '0B', '0L', '0P', '24', '25', '26', '28', '2B', '2D', '34', '3B', '3D', '3F', '40', '42', '53', '55', '57', '58', '72', 'F0', 'HV', 'SB', 'XX']::text[] || '08'::text) THEN -- The server names constraints in class 23, and quotes values elsewhere. Redaction.java says how. It needs the error's _context.
+              WHEN class <> ALL (ARRAY['0A', '0B', '0L', '0P', '24', '25', '26', '28', '2B', '2D', '34', '3B', '3D', '3F', '40', '42', '53', '55', '57', '58', '72', 'F0', 'HV', 'SB', 'XX']::text[] || '08'::text) OR class = 'XX' AND -- Whether a value may have caused the error, though its class blames the query or the server. Errors.java says which.
+(SQLSTATE = ANY (ARRAY['42601', '42602', '42622', '0A000', 'XX000']::text[]) AND SQLERRM !~ '^(cache lookup failed|could not open|tuple concurrently|cached plan)') THEN -- The server names constraints in class 23, and quotes values elsewhere. Redaction.java says how. It needs the error's _context.
 CASE WHEN (-- Of the _context's line for the innermost function. The server's other languages keep only the name of a procedural language as it is.
 (split_part(substring(_context FROM '(?n)^(?:SQL function |.*PL/\w).*'), '(', 1) !~ '(?<![a-zA-Z0-9_])switchback(fn|old|new|ix|sql)?_[^.]*\.') AND split_part(_context, E'\n', 1) ~ '^(?=.*PL/pgSQL).*(RAISE|ASSERT)') THEN 'a trigger or function raised SQLSTATE ' || SQLSTATE
      WHEN SQLSTATE LIKE '23%' THEN SQLERRM
@@ -6832,6 +7525,31 @@ BEGIN
     WHERE "switchbackfn_leave_requests".is_spent(ROW(v."k1", v."k2"), v.epoch, v.counter) RETURNING ROW(v."k1", v."k2")::"switchbackfn_leave_requests".key AS key)
   SELECT array_agg(key) INTO _recalled FROM recalled;
   PERFORM "switchbackfn_leave_requests".note_changed(_link, _recalled);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.reconcile_sequences(_link integer, _given bigint[], _peer bigint[], _has_restarted boolean) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _handed text[];
+BEGIN
+  IF NOT true THEN
+    RETURN;
+  END IF;
+  PERFORM "switchbackfn_leave_requests".note_sequences(_link, _peer);
+  _handed := "switchbackfn_leave_requests".handed();
+  PERFORM "switchbackfn_leave_requests".note_sequences(_link, ARRAY[array_agg(CASE WHEN name = ANY (_handed) THEN value END ORDER BY n), array_agg(-round ORDER BY n)])
+  FROM "switchbackfn_leave_requests".values_in(_given);
+  -- A disk from before the move has had no round. What SQL has drawn on it since must stay taken, so it only goes forward.
+  IF true AND "switchbackfn_leave_requests".round() = 0 AND NOT EXISTS (SELECT FROM "switchbackfn_leave_requests".values_in(_peer) WHERE name = ANY (_handed) AND value IS NOT NULL) THEN
+    PERFORM "switchbackfn_leave_requests".next_round("switchbackfn_leave_requests".noted_round());
+  ELSIF "switchbackfn_leave_requests".noted_round() > "switchbackfn_leave_requests".round() THEN
+    UPDATE "switchbackmv_leave_requests".drawing SET draws = false;
+  END IF;
+  PERFORM "switchbackfn_leave_requests".step_past(name::regclass, CASE WHEN true OR name = ANY (_handed) THEN value ELSE "switchbackfn_leave_requests".past_unreported(value, most) END)
+  FROM "switchbackfn_leave_requests".values_in(_given) JOIN "switchbackfn_leave_requests".blocks() USING (name), "switchbackfn_leave_requests".draws()
+  WHERE value IS NOT NULL AND CASE WHEN name = ANY (_handed) THEN _has_restarted AND draws
+                                   WHEN true THEN _has_restarted ELSE "switchbackfn_leave_requests".place_of(name::regclass) < value END;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.record_of(_written text) RETURNS switchbackfn_leave_requests.record
@@ -6901,6 +7619,13 @@ BEGIN
   RAISE check_violation USING MESSAGE = 'a trigger or rule on the table cancelled the write';
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.refuse_for_doubt() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RAISE serialization_failure USING MESSAGE = 'switchback: an earlier commit is in doubt', HINT = 'Retry the transaction.';
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.refuse_for_other_links() RETURNS void
     LANGUAGE plpgsql
     AS $$
@@ -6928,6 +7653,57 @@ BEGIN
   END IF;
   RETURN NULL;
 END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.refuse_overtaken_landing() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RAISE lock_not_available USING MESSAGE = 'our triggers were turned off or on during the landing';
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.refuse_textless() RETURNS trigger
+    LANGUAGE plpgsql SECURITY DEFINER
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    AS $_$
+DECLARE
+  _column record;
+  _differs boolean;
+BEGIN
+  FOR _column IN
+    SELECT attname, format_type(atttypid, atttypmod) AS type FROM pg_attribute WHERE attrelid = TG_RELID AND attname = ANY (TG_ARGV::name[])
+  LOOP
+    BEGIN
+      EXECUTE 'SELECT ' || format('-- For format, with a value and its type. Equal bytes spare a type its equality, and if it has none, unequal ones fail.
+CASE WHEN num_nulls(%1$s) > 0 THEN false WHEN record_image_eq(ROW(%1$s), ROW(concat(%1$s)::%2$s)) THEN false
+     ELSE NOT record_eq(ROW(%1$s), ROW(concat(%1$s)::%2$s)) END', format('($1).%I', _column.attname), _column.type) INTO _differs USING NEW;
+    EXCEPTION WHEN undefined_function OR data_exception OR syntax_error THEN
+      _differs := true;
+    END;
+    IF _differs THEN
+      -- An agent tells its client that the record is at fault.
+      RAISE USING ERRCODE = CASE WHEN "switchbackfn_leave_requests".is_agent() THEN 'check_violation' ELSE 'feature_not_supported' END,
+        MESSAGE = format('switchback: this value of %I.%I reads back from its text as another, so it cannot move', TG_TABLE_NAME, _column.attname),
+        HINT = 'Write the value as its text reads, with a cast to text and back, or wait for contract.';
+    END IF;
+  END LOOP;
+  RETURN NULL;
+END $_$;
 
 CREATE FUNCTION switchbackfn_leave_requests.refuse_truncate() RETURNS trigger
     LANGUAGE plpgsql
@@ -6970,8 +7746,22 @@ BEGIN
     IF _rolled_forward THEN
       PERFORM nextval('"switchbackmv_leave_requests".gaps'), "switchbackfn_leave_requests".turn_gate();
     END IF;
-    PERFORM setval("switchbackfn_leave_requests".slot(_link, _number), 0);
+    PERFORM setval("switchbackfn_leave_requests".slot(_number), 0);
   END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.report_of(_values bigint[], _round bigint) RETURNS bigint[]
+    LANGUAGE plpgsql STABLE
+    AS $$
+DECLARE
+  _report bigint[] := ARRAY[_values, -_round || array_fill(NULL::bigint, ARRAY[cardinality(_values) - 1])];
+  _handed text[];
+BEGIN
+  IF false THEN
+    _handed := "switchbackfn_leave_requests".handed();
+    _report := _report || ARRAY(SELECT CASE WHEN name IN (SELECT unnest(_handed)) THEN -1::bigint END FROM unnest(ARRAY['public.leave_requests_id_seq']::text[]) name);
+  END IF;
+  RETURN _report;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.requested(k switchbackfn_leave_requests.key, _current switchbackfn_leave_requests.record, _body jsonb) RETURNS switchbackfn_leave_requests.record
@@ -7030,6 +7820,19 @@ END IF;
   RETURN _record;
 END $_$;
 
+CREATE FUNCTION switchbackfn_leave_requests.require_bystander(_lost_link integer, _lost_is_apart boolean) RETURNS void
+    LANGUAGE plpgsql
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    SET jit TO 'off'
+    AS $$
+BEGIN
+  IF NOT "switchbackfn_leave_requests".is_bystander(_lost_is_apart) THEN
+    PERFORM setval('"switchbackmv_leave_requests"' || '.held_up', extract(epoch FROM clock_timestamp())::bigint * 1024 + _lost_link)
+    WHERE NOT current_setting('transaction_read_only')::boolean;
+    PERFORM pg_stat_force_next_flush(), "switchbackfn_leave_requests".refuse_for_doubt();
+  END IF;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.require_carriable(_keys switchbackfn_leave_requests.key[], _wrote_much boolean) RETURNS void
     LANGUAGE plpgsql
     AS $$
@@ -7065,7 +7868,7 @@ BEGIN
     IF false THEN
       PERFORM "switchbackfn_leave_requests".require_no_large_object();
     END IF;
-    PERFORM "switchbackfn_leave_requests".require_none_missed(link, _gaps) FROM "switchbackfn_leave_requests".valid_fences WHERE bucket = 0 AND NOT alone;
+    PERFORM "switchbackfn_leave_requests".require_none_missed(0, _gaps) WHERE EXISTS (SELECT FROM "switchbackfn_leave_requests".valid_fences WHERE NOT alone);
     IF false AND FOUND THEN
       PERFORM "switchbackfn_leave_requests".require_unaltered("switchbackfn_leave_requests".has_written_own_tables());
     END IF;
@@ -7099,6 +7902,27 @@ BEGIN
         ELSE 'its rows hold something that the record cannot tell exactly' END;
     END IF;
   END LOOP;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.require_in_blocks(_used text[]) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _strayed text[];
+BEGIN
+  IF _used <@ "switchbackfn_leave_requests".handed() OR NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".fences WHERE authority AND NOT alone) THEN
+    RETURN;
+  END IF;
+  _strayed := "switchbackfn_leave_requests".strayed(_used);
+  IF _strayed <> '{}' THEN
+    PERFORM "switchbackfn_leave_requests".return_to_blocks(_strayed);
+  ELSIF (pg_sequence_last_value('"switchbackmv_leave_requests".put_back_at') BETWEEN "switchbackfn_leave_requests".micros_of(now()) AND "switchbackfn_leave_requests".micros_of(clock_timestamp())) IS NOT TRUE THEN
+    RETURN;
+  END IF;
+  RAISE USING ERRCODE = CASE WHEN _strayed <> '{}' AND pg_current_xact_id_if_assigned() IS NOT NULL THEN '0A000' ELSE '40001' END,
+    MESSAGE = format('switchback: %s was set to numbers that another store or shard gives out, and has been put back',
+                     coalesce(_strayed[1], 'a sequence')),
+    HINT = 'Until contract it stays within its own block, so leave the setval out, or make it after a rollback.';
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.require_kept(_keys switchbackfn_leave_requests.key[], _given switchbackfn_leave_requests.record[], _read switchbackfn_leave_requests.record[]) RETURNS void
@@ -7219,8 +8043,7 @@ CREATE FUNCTION switchbackfn_leave_requests.require_no_orphan(_link integer) RET
     AS $$
 BEGIN
   IF "switchbackfn_leave_requests".has_orphan(_link) THEN
-    RAISE serialization_failure USING MESSAGE = 'switchback: an earlier commit is in doubt',
-      HINT = 'Retry the transaction.';
+    PERFORM "switchbackfn_leave_requests".refuse_for_doubt();
   END IF;
 END $$;
 
@@ -7248,38 +8071,55 @@ BEGIN
   RETURN true;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.require_none_lost_beside(_link integer, _gaps bigint) RETURNS void
-    LANGUAGE plpgsql
-    AS $$
-DECLARE
-  _other integer;
-BEGIN
-  FOREACH _other IN ARRAY array_remove(ARRAY[0], _link) LOOP
-    FOR _number IN 1 .. "switchbackfn_leave_requests".in_slot(_other, 0) LOOP
-      IF "switchbackfn_leave_requests".is_lost("switchbackfn_leave_requests".in_slot(_other, _number)) THEN
-        PERFORM "switchbackfn_leave_requests".require_none_missed(link, _gaps) FROM "switchbackfn_leave_requests".valid_fences
-        WHERE link = _other AND bucket = 0 AND NOT alone;
-      END IF;
-    END LOOP;
-  END LOOP;
-END $$;
-
 CREATE FUNCTION switchbackfn_leave_requests.require_none_missed(_link integer, _gaps bigint) RETURNS void
     LANGUAGE plpgsql
     AS $$
 DECLARE
-  _xid bigint;
+  _entry bigint;
+  _beside bigint;
 BEGIN
-  FOR _number IN 1 .. "switchbackfn_leave_requests".in_slot(_link, 0) LOOP
-    _xid := "switchbackfn_leave_requests".in_slot(_link, _number);
-    IF "switchbackfn_leave_requests".is_lost(_xid) THEN
-      RAISE serialization_failure USING MESSAGE = 'switchback: an earlier commit is in doubt',
-        HINT = 'Retry the transaction.';
+  FOR _number IN 1 .. "switchbackfn_leave_requests".in_slot(0) LOOP
+    _entry := "switchbackfn_leave_requests".in_slot(_number);
+    IF "switchbackfn_leave_requests".keeps_locks(_entry) AND "switchbackfn_leave_requests".link_in(_entry) = _link THEN
+      PERFORM "switchbackfn_leave_requests".refuse_for_doubt() WHERE "switchbackfn_leave_requests".status_of("switchbackfn_leave_requests".xid_in(_entry)) = 'in progress';
+    END IF;
+    CONTINUE WHEN NOT "switchbackfn_leave_requests".is_lost("switchbackfn_leave_requests".xid_in(_entry));
+    IF "switchbackfn_leave_requests".link_in(_entry) = _link THEN
+      PERFORM "switchbackfn_leave_requests".refuse_for_doubt();
+    END IF;
+    IF EXISTS (SELECT FROM "switchbackfn_leave_requests".valid_fences WHERE slice = "switchbackfn_leave_requests".link_in(_entry) * 16 AND NOT alone) THEN
+      _beside := CASE WHEN _beside IS NULL OR "switchbackfn_leave_requests".is_apart(_beside) THEN _entry ELSE _beside END;
     END IF;
   END LOOP;
+  IF _beside IS NOT NULL THEN
+    PERFORM "switchbackfn_leave_requests".require_bystander("switchbackfn_leave_requests".link_in(_beside), "switchbackfn_leave_requests".is_apart(_beside));
+  END IF;
   IF "switchbackfn_leave_requests".gaps(_link) IS DISTINCT FROM _gaps THEN
     RAISE serialization_failure USING MESSAGE = 'switchback: it may have missed a commit that was completed late',
       HINT = 'Retry the transaction.';
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.require_none_shared() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _name text := (
+    SELECT name FROM unnest("switchbackfn_leave_requests".handed()) name JOIN pg_sequence ON seqrelid = name::regclass
+    WHERE "switchbackfn_leave_requests".draws() AND -- Whether the old store may go on drawing from the sequence seqrelid: no moving column owns it, or something else names it.
+(NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, refclassid) = ('pg_class'::regclass, seqrelid, classid) AND refobjid = ANY (ARRAY['public.leave_requests']::text[]::regclass[]))
+ OR EXISTS (SELECT FROM pg_depend LEFT JOIN pg_attrdef d ON (d.tableoid, d.oid) = (classid, objid)
+            WHERE (refclassid, refobjid) = ('pg_class'::regclass, seqrelid)
+              AND (coalesce(pg_partition_root(adrelid), adrelid) = ANY (ARRAY['public.leave_requests']::text[]::regclass[])) IS NOT TRUE
+              AND (pg_identify_object(classid, objid, 0)).identity !~ '\mswitchback[a-z]*_')
+ OR EXISTS (SELECT FROM pg_proc WHERE oid >= 16384 AND pronamespace::regnamespace::text !~ '^"?switchback[a-z]*_'
+              AND (strpos(lower(prosrc), (SELECT lower(relname) FROM pg_class WHERE oid = seqrelid)) > 0
+                   OR prosrc ~* 'pg_get_serial_sequence' AND prosrc ~* 'nextval'))) LIMIT 1);
+BEGIN
+  IF _name IS NOT NULL THEN
+    RAISE SQLSTATE 'SB409' USING MESSAGE = format(
+      'something that may stay has begun to use the sequence %s, whose values would jump in the old store;'
+      ' give it a sequence of its own, or run rollback --all and start again', _name);
   END IF;
 END $$;
 
@@ -7312,8 +8152,8 @@ BEGIN
     IF NOT "switchbackfn_leave_requests".same(_given[_i], _read[_i]) THEN
       RAISE check_violation USING CONSTRAINT = 'switchback_misfit', MESSAGE = format(
         'stored and read back, it differs in %s',
-        coalesce((SELECT string_agg(g.key, ', ') FROM json_each(to_json(_given[_i])) g JOIN json_each(to_json(_read[_i])) r USING (key)
-                  WHERE g.value::text <> r.value::text), 'whether it exists'));
+        coalesce((SELECT string_agg(g.key, ', ') FROM json_each("switchbackfn_leave_requests".as_json_or_text(_given[_i])) g
+                  JOIN json_each("switchbackfn_leave_requests".as_json_or_text(_read[_i])) r USING (key) WHERE g.value::text <> r.value::text), 'whether it exists'));
     END IF;
   END LOOP;
 END $$;
@@ -7489,6 +8329,48 @@ BEGIN
   PERFORM "switchbackfn_leave_requests".post(_keys, false);
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.rest_sequences(_epoch bigint) RETURNS text
+    LANGUAGE plpgsql
+    SET lock_timeout TO '500ms'
+    AS $$
+DECLARE
+  _held "switchbackmv_leave_requests".drawing;
+  _s record;
+  _locked text[];
+  _place bigint;
+  _places bigint[] := array_fill(NULL::bigint, ARRAY[cardinality(ARRAY['public.leave_requests_id_seq']::text[])]);
+BEGIN
+  IF NOT "switchbackfn_leave_requests".is_closed_between(_epoch, _epoch) OR "switchbackfn_leave_requests".draws() OR "switchbackfn_leave_requests".handed() = '{}' THEN
+    RETURN NULL;
+  END IF;
+  SELECT * INTO _held FROM "switchbackmv_leave_requests".drawing;
+  _locked := "switchbackfn_leave_requests".lock_sequences(ARRAY(SELECT name FROM unnest(ARRAY['public.leave_requests_id_seq']::text[]) name, "switchbackfn_leave_requests".handed() WHERE name = ANY (handed)));
+  FOR _s IN
+    SELECT name, n, seqrelid::regclass AS id,
+           least(seqmax, greatest(_held.rested[n], value + div((top - value) * CASE WHEN true THEN 2 ELSE 3 END, 4)))::bigint AS rest
+    FROM "switchbackmv_leave_requests".links, "switchbackfn_leave_requests".values_in(peer_sequences) JOIN "switchbackfn_leave_requests".blocks() USING (name, n) JOIN pg_sequence ON seqrelid = name::regclass,
+      "switchbackfn_leave_requests".handed(), LATERAL (SELECT least(seqmax, most, CASE WHEN value < 2 ^ 52 THEN 9007199254740992 END)::numeric) t(top)
+    WHERE name = ANY (handed) AND value IS NOT NULL
+  LOOP
+    _place := "switchbackfn_leave_requests".place_of(_s.id);
+    CONTINUE WHEN _place >= _s.rest;
+    _held.uncalled := _held.uncalled || ARRAY(SELECT _s.name WHERE pg_sequence_last_value(_s.id) IS NULL);
+    PERFORM setval(_s.id, _s.rest);
+    -- Direct SQL may have drawn from one that is not locked, just between those steps.
+    _places[_s.n] := CASE WHEN _s.name = ANY (_locked) THEN _place ELSE "switchbackfn_leave_requests".ahead_of(_s.name, _place, 32) END;
+  END LOOP;
+  IF _held.passed_at IS DISTINCT FROM _epoch THEN
+    RETURN NULL;
+  END IF;
+  PERFORM "switchbackfn_leave_requests".note_sequences(0, "switchbackfn_leave_requests".report_of(_places, "switchbackfn_leave_requests".noted_round()));
+  UPDATE "switchbackmv_leave_requests".drawing SET uncalled = _held.uncalled;
+  RETURN ROW("switchbackfn_leave_requests".report_of(
+    ARRAY(SELECT CASE WHEN name = ANY (handed) THEN value END FROM "switchbackmv_leave_requests".links, "switchbackfn_leave_requests".values_in(peer_sequences), "switchbackfn_leave_requests".handed() ORDER BY n),
+    "switchbackfn_leave_requests".noted_round()), _held.uncalled)::"switchbackfn_leave_requests".passing;
+EXCEPTION WHEN lock_not_available THEN
+  RAISE SQLSTATE 'SB503' USING MESSAGE = 'a sequence is in use';
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.restamp(_parts text[]) RETURNS void
     LANGUAGE plpgsql
     SET search_path TO '$user', 'public', 'pg_temp'
@@ -7517,22 +8399,23 @@ BEGIN
   WHERE t."k1" = k.k1 AND t."k2" = k.k2 AND f.slice = ((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer AND t.epoch < f.epoch;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.return_to_blocks(_names text[] DEFAULT ARRAY['public.leave_requests_id_seq'::text]) RETURNS void
+CREATE FUNCTION switchbackfn_leave_requests.return_to_blocks(_names text[]) RETURNS void
     LANGUAGE plpgsql
     AS $$
 DECLARE
   _s record;
 BEGIN
   FOR _s IN
-    SELECT name, place, CASE WHEN place < first THEN first ELSE place - (place - first) % seqincrement + 1000 * seqincrement END AS home
-    FROM "switchbackfn_leave_requests".blocks() JOIN pg_sequence ON seqrelid = name::regclass, "switchbackfn_leave_requests".place_of(name) place,
-      LATERAL (SELECT greatest(start, seqstart)) f(first)
-    WHERE start IS NOT NULL AND name = ANY (_names) AND name NOT IN (SELECT name FROM "switchbackfn_leave_requests".borrowed)
-      AND (place < first OR seqstart >= start AND (place - first) % seqincrement <> 0 AND NOT true)
+    SELECT name, least(seqmax, first + ceil(greatest(past - first, 0) / seqincrement) * seqincrement)::bigint AS home
+    FROM "switchbackmv_leave_requests".drawing, "switchbackfn_leave_requests".blocks() JOIN pg_sequence ON seqrelid = name::regclass,
+      LATERAL (SELECT greatest(start, seqstart)::numeric AS first,
+                      "switchbackfn_leave_requests".past_unreported(greatest(low[n], "switchbackfn_leave_requests".place_of(seqrelid)), most) AS past) p
+    WHERE name = ANY (_names)
   LOOP
     PERFORM pg_advisory_xact_lock(1398227473, _s.name::regclass::integer);
-    PERFORM setval(_s.name, _s.home, false)
-    WHERE "switchbackfn_leave_requests".place_of(_s.name) < _s.home AND _s.home <= (SELECT seqmax FROM pg_sequence WHERE seqrelid = _s.name::regclass);
+    CONTINUE WHEN "switchbackfn_leave_requests".strayed(ARRAY[_s.name]) = '{}';
+    PERFORM setval('"switchbackmv_leave_requests".put_back_at', "switchbackfn_leave_requests".micros_of(clock_timestamp())), setval(_s.name, _s.home, false);
+    PERFORM setval('"switchbackmv_leave_requests".put_back_at', "switchbackfn_leave_requests".micros_of(clock_timestamp()));
   END LOOP;
 END $$;
 
@@ -7541,12 +8424,65 @@ CREATE FUNCTION switchbackfn_leave_requests.review_keys() RETURNS void
     SET lock_timeout TO '50ms'
     AS $$
 BEGIN
-  DELETE FROM "switchbackfn_leave_requests".unfinished_keys;
-  PERFORM "switchbackfn_leave_requests".order_keys();
-  INSERT INTO "switchbackfn_leave_requests".unfinished_keys SELECT FROM "switchbackfn_leave_requests".unjoined_keys LIMIT 1;
-EXCEPTION WHEN lock_not_available THEN
-  INSERT INTO "switchbackfn_leave_requests".unfinished_keys DEFAULT VALUES;
+  BEGIN
+    DELETE FROM "switchbackfn_leave_requests".unfinished_keys;
+    PERFORM "switchbackfn_leave_requests".order_keys();
+    INSERT INTO "switchbackfn_leave_requests".unfinished_keys SELECT FROM "switchbackfn_leave_requests".unjoined_keys LIMIT 1;
+  EXCEPTION WHEN lock_not_available THEN
+    INSERT INTO "switchbackfn_leave_requests".unfinished_keys DEFAULT VALUES;
+  END;
+  PERFORM "switchbackfn_leave_requests".note_keys_left();
 END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.rider_of(_parts jsonb) RETURNS switchbackfn_leave_requests.parcel
+    LANGUAGE sql STABLE
+    AS $$
+  SELECT ROW(0, NULL, NULL, NULL, NULL, _parts, NULL, NULL, NULL, NULL)::"switchbackfn_leave_requests".parcel
+$$;
+
+CREATE FUNCTION switchbackfn_leave_requests.riders_afresh(_link integer) RETURNS SETOF switchbackfn_leave_requests.parcel
+    LANGUAGE plpgsql STABLE
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    AS $_$
+DECLARE
+  _readmit record;
+  _other text;
+  _part jsonb;
+  _parcel "switchbackfn_leave_requests".parcel;
+BEGIN
+  IF EXISTS (SELECT FROM "switchbackmv_leave_requests".links WHERE doubt) THEN
+    RETURN;
+  END IF;
+  IF 1 > 1 THEN
+    RETURN QUERY SELECT p.* FROM "switchbackfn_leave_requests".backlog_of_others(_link) page, "switchbackfn_leave_requests".pack_with_riders(_link, page, false) p;
+  END IF;
+  SELECT epoch, xmin AS began INTO _readmit FROM "switchbackmv_leave_requests".fences WHERE slice = _link * 16;
+  FOR _other IN SELECT "switchbackfn_leave_requests".other_moves() LOOP
+    FOR _part IN EXECUTE format('SELECT %s.parts_from_before($1)', _other) USING _readmit.began LOOP
+      _parcel.size := 0;
+      _parcel.settled := "switchbackfn_leave_requests".riding(
+        _link, ARRAY["switchbackfn_leave_requests".rider_of(jsonb_build_object('before_readmit', _readmit.epoch, 'missing_part', _part))], false);
+      RETURN NEXT _parcel;
+    END LOOP;
+  END LOOP;
+END $_$;
 
 CREATE FUNCTION switchbackfn_leave_requests.riders_after(_link integer, _digest text, OUT ends text[], OUT parcel switchbackfn_leave_requests.parcel) RETURNS record
     LANGUAGE plpgsql STABLE
@@ -7565,6 +8501,21 @@ BEGIN
     RETURN QUERY SELECT digest FROM "switchbackmv_leave_requests".riders WHERE link <> _link GROUP BY digest ORDER BY max(taken_at::text::numeric) DESC;
   END IF;
 END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.riding(_link integer, _parcels switchbackfn_leave_requests.parcel[], _of_all boolean) RETURNS text
+    LANGUAGE plpgsql STABLE
+    AS $_$
+DECLARE
+  _now xid8 := pg_snapshot_xmax(pg_current_snapshot());
+  _below xid8 := CASE WHEN _of_all THEN _now ELSE "switchbackfn_leave_requests".settled_below(_link) END;
+  _other text;
+BEGIN
+  FOR _other IN SELECT "switchbackfn_leave_requests".other_moves() LOOP
+    EXECUTE format('SELECT least($1, %s.settled_below(NULL))', _other) INTO _below USING _below;
+  END LOOP;
+  RETURN ROW((SELECT token FROM "switchbackfn_leave_requests".running), _now, CASE WHEN NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".links WHERE doubt) THEN _below END,
+             encode(convert_to(_parcels::text, getdatabaseencoding()), 'base64'))::"switchbackfn_leave_requests".riders;
+END $_$;
 
 CREATE FUNCTION switchbackfn_leave_requests.roll_forward(_link integer, _run bigint, _xid bigint, _number integer, _parcel switchbackfn_leave_requests.parcel) RETURNS text
     LANGUAGE plpgsql
@@ -7614,6 +8565,16 @@ BEGIN
   RETURN _reason;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.round() RETURNS bigint
+    LANGUAGE sql
+    AS $$
+  SELECT coalesce(pg_sequence_last_value('"switchbackmv_leave_requests".round'), 0)
+$$;
+
+CREATE FUNCTION switchbackfn_leave_requests.row_of(_report bigint[], _row integer) RETURNS bigint[]
+    LANGUAGE sql IMMUTABLE
+    RETURN CASE WHEN (array_ndims(_report) = 2) THEN (_report)[_row:_row] WHEN (_row = 1) THEN _report ELSE NULL::bigint[] END;
+
 CREATE FUNCTION switchbackfn_leave_requests.row_written_0() RETURNS trigger
     LANGUAGE plpgsql SECURITY DEFINER
     SET search_path TO '$user', 'public', 'pg_temp'
@@ -7648,6 +8609,7 @@ DECLARE
 BEGIN
 
   IF TG_OP = 'INSERT' THEN
+
     _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM (SELECT NEW.*) r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1, k2)::"switchbackfn_leave_requests".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
 SELECT DISTINCT ON (k1, k2) k1, k2 FROM ((SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM (SELECT NEW.*) r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL LIMIT 500)) written ORDER BY k1, k2, age) k) END;
     IF _keys IS NULL THEN
@@ -7658,6 +8620,7 @@ SELECT DISTINCT ON (k1, k2) k1, k2, pg_catalog.max(age) OVER (PARTITION BY k1, k
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500;
     END IF;
   ELSIF TG_OP = 'UPDATE' THEN
+
     _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM (SELECT OLD.*) r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1, k2)::"switchbackfn_leave_requests".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
 SELECT DISTINCT ON (k1, k2) k1, k2 FROM ((SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM (SELECT OLD.*) r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL LIMIT 500) UNION ALL (SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 1 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM (SELECT NEW.*) r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL LIMIT 500)) written ORDER BY k1, k2, age) k) END;
     IF _keys IS NULL THEN
@@ -7668,6 +8631,7 @@ SELECT DISTINCT ON (k1, k2) k1, k2, pg_catalog.max(age) OVER (PARTITION BY k1, k
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500;
     END IF;
   ELSE
+
     _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM (SELECT OLD.*) r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1, k2)::"switchbackfn_leave_requests".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
 SELECT DISTINCT ON (k1, k2) k1, k2 FROM ((SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM (SELECT OLD.*) r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL LIMIT 500)) written ORDER BY k1, k2, age) k) END;
     IF _keys IS NULL THEN
@@ -7805,6 +8769,29 @@ BEGIN
   RETURN false;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.save_loaded(_keys switchbackfn_leave_requests.key[]) RETURNS text
+    LANGUAGE plpgsql
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _loads text[] := "switchbackfn_leave_requests".held_loads();
+  _loading text[];
+BEGIN
+  -- A group's key begins with its table.
+  _keys := ARRAY(SELECT ROW(k.*)::"switchbackfn_leave_requests".key FROM unnest(_keys) k WHERE to_regtype('"switchbackfn_leave_requests"' || '.member') IS NULL OR k.k1::text = ANY (_loads[2:]));
+  _loading := ARRAY(
+    SELECT name FROM unnest(_loads[2:]) name WHERE _keys <> '{}' AND EXISTS (
+      SELECT FROM pg_trigger WHERE tgrelid IN (SELECT to_regclass(name) UNION SELECT relid FROM pg_partition_tree(to_regclass(name)))
+        AND tgname IN ('switchback_insert', 'switchback_update', 'switchback_delete') AND tgenabled IN ('D', 'R')) ORDER BY 1);
+  IF _loading <> '{}' THEN
+    EXECUTE format('LOCK %s IN SHARE ROW EXCLUSIVE MODE', array_to_string(_loading, ', '));
+  END IF;
+  PERFORM "switchbackfn_leave_requests".save_rows(ARRAY(
+    SELECT unnest("switchbackfn_leave_requests".parts_of(ROW(k.*)::"switchbackfn_leave_requests".key)) FROM unnest(_keys) k
+    WHERE _loading <> '{}' OR NOT EXISTS (SELECT FROM "switchbackfn_leave_requests".loads_saved t WHERE t."k1" = k.k1 AND t."k2" = k.k2 AND mark = _loads[1] OFFSET 0)));
+  RETURN _loads[1];
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.save_rows(_parts text[]) RETURNS void
     LANGUAGE plpgsql
     SET search_path TO '$user', 'public', 'pg_temp'
@@ -7830,9 +8817,22 @@ CREATE FUNCTION switchbackfn_leave_requests.save_rows(_parts text[]) RETURNS voi
 BEGIN
   INSERT INTO "switchback_leave_requests".repairs (label, rows)
   SELECT "switchbackfn_leave_requests".label_of(ROW(k.*)::"switchbackfn_leave_requests".key), jsonb_build_object('public.leave_requests', (SELECT jsonb_agg(t.*) FROM public.leave_requests t WHERE t."employee_id" = k.k1 AND t."id" = k.k2)) FROM unnest("switchbackfn_leave_requests".keys_of(_parts)) k;
+  IF "switchbackfn_leave_requests".held_loads() IS NOT NULL THEN
+    PERFORM "switchbackfn_leave_requests".note_saved("switchbackfn_leave_requests".keys_of(_parts));
+  END IF;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.seal(_gaps bigint, _lone text) RETURNS switchbackfn_leave_requests.sealing
+CREATE FUNCTION switchbackfn_leave_requests.save_unproven(k switchbackfn_leave_requests.key, _rows jsonb, _dropped text[], _as text) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  INSERT INTO "switchback_leave_requests".repairs (label, rows)
+  SELECT "switchbackfn_leave_requests".label_of(k), jsonb_build_object('link', (0 * 1 + 0 / 1)::integer, _as, r)
+  FROM "switchbackfn_leave_requests".without_dropped(_rows, ARRAY(SELECT o FROM unnest(_dropped) o WHERE NOT starts_with(o, 'unproven '))) r
+  WHERE r IS DISTINCT FROM (SELECT "switchbackfn_leave_requests".without_dropped(jsonb_build_array(r), _dropped));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.seal(_gaps bigint, _lone text, _numbers text DEFAULT NULL::text) RETURNS switchbackfn_leave_requests.sealing
     LANGUAGE plpgsql
     SET search_path TO '$user', 'public', 'pg_temp'
     SET "TimeZone" TO 'UTC'
@@ -7860,6 +8860,8 @@ DECLARE
   _steps "switchbackfn_leave_requests".step[];
   _links integer[];
   _packed "switchbackfn_leave_requests".parcel;
+  _wrote_own_tables boolean := false;
+  _is_apart boolean := true;
   _prepares boolean;
   _ignored text;
 BEGIN
@@ -7876,7 +8878,7 @@ BEGIN
   END IF;
   IF _keys IS NULL THEN
     _ignored := "switchbackfn_leave_requests".require_current(_gaps);
-    RETURN NULL;
+    RETURN CASE WHEN _numbers IS NOT NULL THEN "switchbackfn_leave_requests".seal_numbers(_numbers) END;
   ELSIF coalesce(_lone, '') = '' THEN
     -- To measure a few records is to read them, so those are measured once they are packed.
     _ignored := concat("switchbackfn_leave_requests".keep_to_link(_links[1]), "switchbackfn_leave_requests".keep_to_link(_links[cardinality(_links)]),
@@ -7884,11 +8886,15 @@ BEGIN
                        "switchbackfn_leave_requests".close_guard());
   END IF;
   _ignored := CASE WHEN false THEN "switchbackfn_leave_requests".require_no_large_object() END;
-  _prepares := "switchbackfn_leave_requests".must_prepare(_lone <> '' AND current_setting('switchback.only_its_row_1038803020', true) = 't');
+  IF (_lone <> '' AND current_setting('switchback.only_its_row_1038803020', true) = 't') IS NOT TRUE THEN
+    SELECT * INTO _wrote_own_tables, _is_apart FROM "switchbackfn_leave_requests".survey_locks();
+  END IF;
+  _prepares := "switchbackfn_leave_requests".must_prepare(_wrote_own_tables);
   _packed := "switchbackfn_leave_requests".pack(_links[1], _keys,
                           CASE WHEN coalesce(_lone, '') = '' THEN array_fill(_own, ARRAY[cardinality(_keys)]) END);
   _ignored := CASE WHEN octet_length(_packed.records) > 16777216 THEN "switchbackfn_leave_requests".require_portable(_keys) END;
-  RETURN "switchbackfn_leave_requests".seal_packed(_links[1], _packed, _steps, _prepares, _gaps);
+  _packed.sequences := coalesce(_numbers, _packed.sequences);
+  RETURN "switchbackfn_leave_requests".seal_packed(_links[1], _packed, _steps, _prepares, _is_apart, _gaps);
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.seal_held() RETURNS switchbackfn_leave_requests.sealing
@@ -7898,13 +8904,30 @@ DECLARE
   _gaps bigint := pg_catalog.current_setting('switchback.held_1038803020');
   _packed pg_catalog.text := pg_catalog.current_setting('switchback.packed_1038803020', true);
 BEGIN
+  IF true THEN
+    PERFORM "switchbackfn_leave_requests".require_in_blocks("switchbackfn_leave_requests".used_sequences());
+  END IF;
   RETURN CASE WHEN _packed OPERATOR(pg_catalog.<>) ''
     THEN "switchbackfn_leave_requests".seal_packed(pg_catalog.current_setting('switchback.written_link_1038803020')::integer, _packed::"switchbackfn_leave_requests".parcel, NULL,
-                             false, _gaps)
+                             false, true, _gaps)
     ELSE "switchbackfn_leave_requests".seal(_gaps, pg_catalog.current_setting('switchback.lone_1038803020', true)) END;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.seal_packed(_link integer, _packed switchbackfn_leave_requests.parcel, _steps switchbackfn_leave_requests.step[], _prepares boolean, _gaps bigint) RETURNS switchbackfn_leave_requests.sealing
+CREATE FUNCTION switchbackfn_leave_requests.seal_numbers(_numbers text) RETURNS switchbackfn_leave_requests.sealing
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _link integer := (SELECT link FROM "switchbackmv_leave_requests".fences WHERE authority AND NOT alone
+                    ORDER BY link::text IS DISTINCT FROM current_setting('switchback.first_link', true), link LIMIT 1);
+  _stamps bigint[] := ARRAY(SELECT CASE WHEN authority THEN stamp END FROM "switchbackmv_leave_requests".fences WHERE link = _link ORDER BY bucket);
+  _parcel "switchbackfn_leave_requests".parcel;
+BEGIN
+  _parcel := ROW(0, _stamps || "switchbackfn_leave_requests".amendment()::bigint, '{}', '{}', '{}', '{}', '{}', '{}', _numbers);
+  RETURN ROW(_link, (SELECT admitted_at FROM "switchbackmv_leave_requests".links WHERE link = _link), 0, array_to_string(_stamps, ',', '0'), NULL,
+             convert_to(_parcel::text, getdatabaseencoding()) || '\x00'::bytea)::"switchbackfn_leave_requests".sealing;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.seal_packed(_link integer, _packed switchbackfn_leave_requests.parcel, _steps switchbackfn_leave_requests.step[], _prepares boolean, _is_apart boolean, _gaps bigint) RETURNS switchbackfn_leave_requests.sealing
     LANGUAGE plpgsql
     AS $$
 DECLARE
@@ -7925,7 +8948,7 @@ CASE WHEN current_setting('client_min_messages') = 'error' THEN set_config('clie
     CASE WHEN current_setting('synchronous_commit') = 'off' THEN set_config('synchronous_commit', 'on', true) END,
     -- It frees the rows of a holder that is paused or cut off, once the landing has had its time.
     set_config('idle_in_transaction_session_timeout', _hold_millis::text, true),
-    "switchbackfn_leave_requests".take_slot(_link, CASE WHEN _prepares THEN -_xid ELSE _xid END, _gaps));
+    "switchbackfn_leave_requests".take_slot(_link, CASE WHEN _prepares THEN -_xid ELSE _xid END, _is_apart, _gaps));
 BEGIN
   RETURN _sealed;
 END $$;
@@ -7954,25 +8977,36 @@ BEGIN
                                    FROM pg_proc WHERE proname = word) END) IS NOT TRUE);
 END $_$;
 
-CREATE FUNCTION switchbackfn_leave_requests.sequences() RETURNS bigint[]
+CREATE FUNCTION switchbackfn_leave_requests.send_back_amended(k switchbackfn_leave_requests.key, _rows jsonb) RETURNS void
     LANGUAGE plpgsql
-    SET lock_timeout TO '20ms'
+    AS $$
+BEGIN
+  IF (SELECT reconciling FROM "switchbackmv_leave_requests".links WHERE link = (0 * 1 + 0 / 1)::integer) AND EXISTS (
+    SELECT r ->> 'relation', jsonb_object_keys(r -> 'values') FROM "switchbackfn_leave_requests".without_dropped(_rows, ARRAY(TABLE "switchbackfn_leave_requests".unusable_origins)) r
+    WHERE r -> 'returned' IS NOT NULL
+    EXCEPT SELECT relation, name FROM "switchbackfn_leave_requests".added_columns)
+  THEN
+    PERFORM "switchbackfn_leave_requests".bump(ARRAY[k], 1);
+    PERFORM "switchbackfn_leave_requests".post(ARRAY[k], false) WHERE true;
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.sequences(_exact boolean DEFAULT false) RETURNS bigint[]
+    LANGUAGE plpgsql
     AS $$
 DECLARE
-  _altered oid[] := '{}';
+  _round bigint;
+  _places bigint[];
 BEGIN
   IF NOT true THEN
     RETURN '{}';
   END IF;
   LOOP
-    BEGIN
-      RETURN ARRAY(SELECT CASE WHEN name::regclass <> ALL (_altered) THEN pg_sequence_last_value(name::regclass) END
-                   FROM unnest(ARRAY['public.leave_requests_id_seq']::text[]) name);
-    EXCEPTION WHEN lock_not_available THEN
-      _altered := _altered || ARRAY(
-        SELECT relation FROM pg_locks WHERE mode IN ('ShareRowExclusiveLock', 'AccessExclusiveLock') AND locktype = 'relation'
-          AND database = (SELECT oid FROM pg_database WHERE datname = current_database()));
-    END;
+    _round := "switchbackfn_leave_requests".round();
+    _places := "switchbackfn_leave_requests".places(_exact);
+    IF _round = "switchbackfn_leave_requests".round() THEN
+      RETURN "switchbackfn_leave_requests".report_of(_places, _round);
+    END IF;
   END LOOP;
 END $$;
 
@@ -7982,6 +9016,7 @@ CREATE FUNCTION switchbackfn_leave_requests.serve_alone(_link integer, _epoch bi
 BEGIN
   UPDATE "switchbackmv_leave_requests".fences SET epoch = _epoch, stamp = _epoch, authority = true, alone = true WHERE link = _link;
   UPDATE "switchbackmv_leave_requests".links SET reconciling = false, doubt = false WHERE link = _link;
+  PERFORM "switchbackfn_leave_requests".begin_drawing(_link);
   DELETE FROM "switchbackmv_leave_requests".outbox WHERE link = _link;
   PERFORM "switchbackfn_leave_requests".break_journal(_link);
   PERFORM "switchbackfn_leave_requests".forget_unfenced(_link);
@@ -8115,12 +9150,20 @@ BEGIN
       _kept := _kept || _write.key;
     END IF;
     IF _saved IS NOT NULL THEN
-      WITH saved AS (INSERT INTO "switchback_leave_requests".repairs (label, rows) VALUES ("switchbackfn_leave_requests".label_of(_write.key), _saved) RETURNING id)
+      WITH saved AS (INSERT INTO "switchback_leave_requests".repairs (label, rows) VALUES ("switchbackfn_leave_requests".label_of(_write.key), _saved || jsonb_build_object('in_readmit', _epoch)) RETURNING id)
       INSERT INTO "switchbackmv_leave_requests".displaced SELECT _link, id FROM saved;
     END IF;
   END LOOP;
   PERFORM "switchbackfn_leave_requests".bump(_kept, 1);
   PERFORM "switchbackfn_leave_requests".post(_kept, false);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.settled_below(_but_link integer) RETURNS xid8
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN least(pg_snapshot_xmax(pg_current_snapshot()),
+               (SELECT "switchbackfn_leave_requests".oldest_poster(link) FROM "switchbackmv_leave_requests".links WHERE link IS DISTINCT FROM _but_link ORDER BY 1 LIMIT 1));
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.shape() RETURNS text
@@ -8130,65 +9173,11 @@ BEGIN
   RETURN CASE WHEN (SELECT settled FROM "switchbackfn_leave_requests".summary()) THEN '' ELSE 'unsettled' END;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.shift_sequences(_shifts switchbackfn_leave_requests.shift[]) RETURNS SETOF switchbackfn_leave_requests.shift
-    LANGUAGE plpgsql
-    SET lock_timeout TO '500ms'
-    AS $$
-DECLARE
-  _s "switchbackfn_leave_requests".shift;
-  _before "switchbackfn_leave_requests".shift;
-  _read oid[];
-  _drawn oid[];
-BEGIN
-  SELECT array_agg(relation), array_agg(relation) FILTER (WHERE mode <> 'AccessShareLock') INTO _read, _drawn
-  FROM pg_locks l LEFT JOIN pg_stat_activity USING (pid)
-  WHERE relation IS NOT NULL AND (pid IS NULL OR application_name <> 'switchback') AND _shifts <> '{}'
-    AND l.database = (SELECT oid FROM pg_database WHERE datname = current_database());
-  _shifts := ARRAY(SELECT s FROM unnest(_shifts) s WHERE (s.name::regclass = ANY (_drawn)) IS NOT TRUE
-                   ORDER BY array_position(ARRAY['public.leave_requests_id_seq']::text[], s.name));
-  BEGIN
-    -- Either keeps nextval out between our read and our write. The first waits for no backup, but writes the catalog,
-    -- which has all definitions compared again.
-    FOREACH _s IN ARRAY _shifts LOOP
-      EXECUTE 'ALTER SEQUENCE ' || _s.name || (
-        SELECT CASE WHEN oid = ANY (_read) THEN ' CACHE ' || seqcache ELSE ' OWNER TO ' || relowner::regrole END
-        FROM pg_class JOIN pg_sequence ON seqrelid = oid WHERE oid = _s.name::regclass);
-    END LOOP;
-  EXCEPTION
-    WHEN lock_not_available OR deadlock_detected THEN
-      RAISE SQLSTATE 'SB503' USING MESSAGE = 'a sequence is in use';
-    WHEN OTHERS THEN
-      -- No event trigger may stop a handoff.
-      RETURN;
-  END;
-  FOREACH _s IN ARRAY _shifts LOOP
-    _before := _s;
-    EXECUTE 'SELECT last_value, is_called FROM ' || _s.name INTO _before.place, _before.called;
-    IF _before.place BETWEEN _s.lowest AND _s.highest THEN
-      PERFORM setval(_s.name, _s.place, _s.called);
-      RETURN NEXT _before;
-    END IF;
-  END LOOP;
-END $$;
-
 CREATE FUNCTION switchbackfn_leave_requests.show_enums() RETURNS void
     LANGUAGE plpgsql
     SET search_path TO '$user', 'public', 'pg_temp'
     AS $$
 BEGIN  END $$;
-
-CREATE FUNCTION switchbackfn_leave_requests.skip_untold_after_recovery(_known bigint[]) RETURNS void
-    LANGUAGE plpgsql
-    AS $$
-BEGIN
-  PERFORM "switchbackfn_leave_requests".keep_ahead_of(ARRAY(
-    SELECT CASE WHEN name NOT IN (SELECT name FROM "switchbackmv_leave_requests".loans WHERE returned_at IS NULL) THEN target END
-    FROM unnest(ARRAY['public.leave_requests_id_seq']::text[], "switchbackfn_leave_requests".with_untold(_known)) s(name, target)))
-  WHERE pg_last_wal_replay_lsn() IS NOT NULL;
-EXCEPTION WHEN feature_not_supported OR insufficient_privilege THEN
-  -- A managed server may not say, and its link must open all the same.
-  NULL;
-END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.skips_only_redundant_updates(_name text) RETURNS boolean
     LANGUAGE plpgsql
@@ -8201,20 +9190,29 @@ BEGIN
      AND NOT EXISTS (SELECT FROM pg_rewrite WHERE ev_class = to_regclass(_name));
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.slot(_link integer, _number integer) RETURNS regclass
+CREATE FUNCTION switchbackfn_leave_requests.slot(_number integer) RETURNS regclass
     LANGUAGE sql STABLE
     AS $$
-  SELECT ("switchbackfn_leave_requests".slots() #>> ARRAY[_link::text, _number::text])::oid::regclass
+  SELECT ("switchbackfn_leave_requests".slots())[_number + 1]::regclass
 $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.slots() RETURNS jsonb
+CREATE FUNCTION switchbackfn_leave_requests.slot_entry(_xid bigint, _link integer, _is_apart boolean) RETURNS bigint
+    LANGUAGE sql IMMUTABLE
+    RETURN (((_xid * 4096) + (_link * 4)) + (_is_apart)::integer);
+
+CREATE FUNCTION switchbackfn_leave_requests.slots() RETURNS oid[]
     LANGUAGE plpgsql IMMUTABLE
     AS $$
 BEGIN
-  RETURN (SELECT jsonb_object_agg(link, ARRAY(
-            SELECT to_regclass(concat('"switchbackmv_leave_requests"', '.slot_', link, '_', n))::oid FROM generate_series(0, 64) n))
-          FROM unnest(ARRAY[0]) link);
+  RETURN ARRAY(SELECT to_regclass(concat('"switchbackmv_leave_requests"', '.slot_', n))::oid FROM generate_series(0, 256) n);
 END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.slots_of(_link integer) RETURNS TABLE(number integer, xid bigint, keeps_locks boolean)
+    LANGUAGE sql
+    AS $$
+  SELECT n, "switchbackfn_leave_requests".xid_in(entry), "switchbackfn_leave_requests".keeps_locks(entry) FROM generate_series(1, "switchbackfn_leave_requests".in_slot(0)::integer) n, "switchbackfn_leave_requests".in_slot(n) entry
+  WHERE entry <> 0 AND "switchbackfn_leave_requests".link_in(entry) = _link
+$$;
 
 CREATE FUNCTION switchbackfn_leave_requests.spans_links(_link integer, _oldest xid8) RETURNS boolean
     LANGUAGE plpgsql STABLE
@@ -8277,7 +9275,7 @@ BEGIN
   END IF;
   RETURN (
     SELECT jsonb_build_object('layout', (SELECT layout FROM "switchback_leave_requests".state), 'old', true, 'gaps', _gaps,
-                              'latch', '"switchbacksql_leave_requests"' || '.' || _latch, 'pass_digest', _pass_digest, 'gives_alibis', true,
+                              'latch', '"switchbacksql_leave_requests"' || '.' || _latch, 'pass_digest', _pass_digest, 'gives_alibis', true, 'notes_notifying', true,
                               'fires_in_turns', CASE WHEN true THEN false ELSE "switchbackfn_leave_requests".may_fire_in_turns() END, 'links', jsonb_agg(l))
     FROM (SELECT link, bool_and(authority) AS open, bool_and(alone) AS alone, array_agg(epoch ORDER BY bucket) AS epochs
           FROM "switchbackfn_leave_requests".readable_fences GROUP BY link) l);
@@ -8290,6 +9288,26 @@ BEGIN
   RETURN pg_xact_status(_xid::text::xid8);
 EXCEPTION WHEN invalid_parameter_value THEN
   RETURN 'aborted';
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.step_past(_sequence regclass, _value bigint) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _step bigint := (SELECT seqincrement FROM pg_sequence WHERE seqrelid = _sequence);
+  _own numeric := "switchbackfn_leave_requests".place_of(_sequence);
+  _past numeric := least(_value, "switchbackfn_leave_requests".max_with_room(_sequence, _value) - _step + 1);
+BEGIN
+  IF (_past - _own) / _step > 2000 THEN
+    PERFORM pg_advisory_xact_lock(1398227473, _sequence::integer);
+    PERFORM setval(_sequence, near::bigint) FROM (SELECT _own + (div(_past - _own, _step) - 1000) * _step) n(near)
+    WHERE "switchbackfn_leave_requests".place_of(_sequence) <= near - 1000 * _step;
+  END IF;
+  WHILE "switchbackfn_leave_requests".place_of(_sequence) < _past LOOP
+    PERFORM nextval(_sequence);
+  END LOOP;
+  -- What this session has cached of them has been given out.
+  DISCARD SEQUENCES;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.still_current(_items switchbackfn_leave_requests.item[]) RETURNS switchbackfn_leave_requests.item[]
@@ -8380,7 +9398,7 @@ BEGIN
   IF _clash AND NOT _stored AND "switchbackfn_leave_requests".may_replace() THEN
     _stored := NOT EXISTS (SELECT FROM "switchbackfn_leave_requests".try_items(_link, _items, true));
   END IF;
-  IF _clash AND NOT _stored AND NOT "switchbackfn_leave_requests".many_clash() THEN
+  IF _clash AND NOT _stored AND NOT (true AND "switchbackfn_leave_requests".many_clash()) THEN
     PERFORM set_config('switchback.parking_1038803020', 'on', true);
     _stored := NOT EXISTS (SELECT FROM "switchbackfn_leave_requests".try_items(_link, _items, false));
     PERFORM set_config('switchback.parking_1038803020', '', true);
@@ -8417,6 +9435,7 @@ BEGIN
   IF _parcel.size IS NOT NULL THEN
     PERFORM pg_advisory_xact_lock_shared(1398227460, 1038803020), set_config('switchback.landing_1038803020', 'on', true), "switchbackfn_leave_requests".lock_link(_link);
     PERFORM "switchbackfn_leave_requests".store_newer(_link, _parcel), "switchbackfn_leave_requests".note_reaches(_parcel);
+    PERFORM "switchbackfn_leave_requests".keep_riders(_link, _parcel.settled::"switchbackfn_leave_requests".riders) WHERE starts_with(_parcel.settled, '(');
     PERFORM "switchbackfn_leave_requests".note_sequences(_link, _parcel.sequences::bigint[]) WHERE true;
   END IF;
   RETURN _link IS NOT NULL;
@@ -8787,7 +9806,7 @@ BEGIN
   ELSIF _fills_newcomers THEN
     PERFORM "switchbackfn_leave_requests".thin_newcomers();
   END IF;
-  PERFORM "switchbackfn_leave_requests".park_added(ARRAY(SELECT "switchbackfn_leave_requests".without_dropped(added, ARRAY(TABLE "switchbackfn_leave_requests".dropped_origins)) FROM "switchbackfn_leave_requests".held_back));
+  PERFORM "switchbackfn_leave_requests".park_added(ARRAY(SELECT "switchbackfn_leave_requests".without_dropped(added, ARRAY(TABLE "switchbackfn_leave_requests".unusable_origins)) FROM "switchbackfn_leave_requests".held_back));
   PERFORM "switchbackfn_leave_requests".put_due_added();
   _ending_loan := "switchbackfn_leave_requests".lend_values("switchbackfn_leave_requests".added_held_back(NULL));
   SET CONSTRAINTS ALL DEFERRED;
@@ -8832,7 +9851,7 @@ BEGIN
   END IF;
   _items := "switchbackfn_leave_requests".rejected(_items, _rejections);
   IF NOT true THEN
-    PERFORM "switchbackfn_leave_requests".keep_as_misfits(_link, _items, _rejections), "switchbackfn_leave_requests".set_versions(_items);
+    PERFORM "switchbackfn_leave_requests".keep_as_misfits(_link, _items, _rejections), "switchbackfn_leave_requests".set_versions(_items), "switchbackfn_leave_requests".hold_back(_link, _items, _rejections);
     RETURN NULL;
   ELSIF "switchbackfn_leave_requests".store_with_held_back(_link, _items, _rejections) THEN
     RETURN NULL;
@@ -8928,6 +9947,30 @@ BEGIN
   END LOOP;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.store_misfits_as_one(_link integer, _all boolean) RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _items "switchbackfn_leave_requests".item[];
+  _added "switchbackfn_leave_requests".parcel;
+  _ending_loan text;
+  _stored boolean;
+BEGIN
+  -- They must fit in one value of the server's.
+  IF (SELECT count(*) < 2 OR sum(coalesce(octet_length(record), 0) + 1000) > 250e6 FROM "switchbackfn_leave_requests".held_back_misfits WHERE clash OR _all) THEN
+    RETURN false;
+  END IF;
+  _items := ARRAY(SELECT ROW(ROW(k1, k2), epoch, counter, "switchbackfn_leave_requests".record_of(record), 1, false)::"switchbackfn_leave_requests".item
+                  FROM "switchbackfn_leave_requests".held_back_misfits WHERE clash OR _all);
+  _added := "switchbackfn_leave_requests".added_held_back(ARRAY(SELECT key FROM unnest(_items)));
+  _ending_loan := "switchbackfn_leave_requests".lend_values(_added);
+  _stored := "switchbackfn_leave_requests".store_as_one(_link, _items, EXISTS (SELECT FROM "switchbackfn_leave_requests".held_back_misfits WHERE clash));
+  EXECUTE _ending_loan;
+  PERFORM "switchbackfn_leave_requests".keep_added(_added, _items) WHERE _stored;
+  RETURN _stored;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.store_newer(_link integer, _parcel switchbackfn_leave_requests.parcel, OUT _doubt text) RETURNS text
     LANGUAGE plpgsql
     AS $$
@@ -8936,6 +9979,7 @@ DECLARE
   _items "switchbackfn_leave_requests".item[];
   _undoing text;
   _waking text;
+  _loads text;
 BEGIN
   _items := ARRAY(
     SELECT i FROM unnest("switchbackfn_leave_requests".unpack(_parcel)) i, LATERAL (SELECT (i.key).*) k
@@ -8960,12 +10004,18 @@ BEGIN
     IF "switchbackfn_leave_requests".owes() THEN
       PERFORM "switchbackfn_leave_requests".save_owed(ARRAY(SELECT key FROM unnest(_items)));
     END IF;
+    IF "switchbackfn_leave_requests".held_loads() IS NOT NULL THEN
+      _loads := "switchbackfn_leave_requests".save_loaded(ARRAY(SELECT key FROM unnest(_items)));
+    END IF;
     IF true AND EXISTS (SELECT FROM "switchbackmv_leave_requests".links WHERE link = _link AND reconciling) THEN
       _waking := "switchbackfn_leave_requests".hush_new_triggers();
     END IF;
     _undoing := CASE WHEN starts_with(_parcel.unfit, '+') THEN "switchbackfn_leave_requests".lend_values(_parcel) END;
     _doubt := "switchbackfn_leave_requests".store_items(_link, _items);
-    IF _doubt IS NOT NULL THEN
+    IF ("switchbackfn_leave_requests".held_loads())[1] IS DISTINCT FROM _loads THEN
+      PERFORM "switchbackfn_leave_requests".refuse_overtaken_landing();
+    END IF;
+    IF starts_with(_parcel.unfit, '+') THEN
       PERFORM "switchbackfn_leave_requests".hold_back_added(_parcel);
     END IF;
     IF _undoing <> '' THEN
@@ -9478,6 +10528,7 @@ DECLARE
   _reason text;
   _context text;
   _constraint text;
+  _loads text;
   _ignored text;
 BEGIN
   SELECT array_agg(key), array_agg(record) INTO _keys, _records FROM unnest(_items);
@@ -9487,11 +10538,15 @@ BEGIN
       IF "switchbackfn_leave_requests".owes() THEN
         PERFORM "switchbackfn_leave_requests".save_owed(_keys);
       END IF;
+      _loads := CASE WHEN "switchbackfn_leave_requests".held_loads() IS NOT NULL THEN "switchbackfn_leave_requests".save_loaded(_keys) END;
       IF "switchbackfn_leave_requests".set_versions(_items) < cardinality(_items) THEN
         RAISE serialization_failure USING MESSAGE = 'the old store has a later write of one of its records';
       END IF;
       _ignored := CASE WHEN _cascades = 'always' AND NOT _replace THEN "switchbackfn_leave_requests".store_one(_keys[1], _records[1])
                        ELSE "switchbackfn_leave_requests".put(_keys, _records, _replace, _cascades, _steps) END;
+      IF ("switchbackfn_leave_requests".held_loads())[1] IS DISTINCT FROM _loads THEN
+        PERFORM "switchbackfn_leave_requests".refuse_overtaken_landing();
+      END IF;
       _ignored := "switchbackfn_leave_requests".note_changed(_link, _keys);
       RETURN NULL;
     EXCEPTION WHEN OTHERS OR query_canceled OR assert_failure THEN
@@ -9516,14 +10571,7 @@ DECLARE
   _kept bigint;
   _clashing bigint;
 BEGIN
-  DELETE FROM "switchbackfn_leave_requests".held_back
-  WHERE ctid = ANY (ARRAY(SELECT (SELECT t.ctid FROM "switchbackfn_leave_requests".held_back t WHERE t."k1" = k.k1 AND t."k2" = k.k2) FROM (SELECT (key).* FROM unnest(_items)) k));
-  WITH kept AS (
-    INSERT INTO "switchbackfn_leave_requests".held_back
-    SELECT (i.key).*, _link, l.readmit, i.epoch, i.counter, i.record::text, r.clash FROM unnest(_items) i JOIN unnest(_rejections) r USING (unit), "switchbackmv_leave_requests".links l
-    WHERE l.link = _link AND l.reconciling AND NOT i.unfit
-    RETURNING clash)
-  SELECT count(*), count(*) FILTER (WHERE clash) INTO _kept, _clashing FROM kept;
+  SELECT * INTO _kept, _clashing FROM "switchbackfn_leave_requests".hold_back(_link, _items, _rejections);
   IF _kept = 0 OR "switchbackfn_leave_requests".many_clash() OR NOT "switchbackfn_leave_requests".lock_reconciling_links() OR (
     SELECT count(*) > 20000 OR sum(octet_length(record)) > 16777216 OR count(added) > 0
     FROM (TABLE "switchbackfn_leave_requests".held_back LIMIT 20000 + 1) few)
@@ -9538,6 +10586,21 @@ BEGIN
   END IF;
   RETURN CASE WHEN EXISTS (SELECT FROM "switchbackfn_leave_requests".held_back WHERE NOT clash) THEN "switchbackfn_leave_requests".store_held_back(_link, true) ELSE false END
      AND _kept = cardinality(_items);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.strayed(_names text[]) RETURNS text[]
+    LANGUAGE plpgsql
+    SET lock_timeout TO '50ms'
+    AS $$
+BEGIN
+  RETURN ARRAY(
+    SELECT name FROM "switchbackfn_leave_requests".blocks() JOIN pg_sequence ON seqrelid = name::regclass, "switchbackfn_leave_requests".handed(),
+      LATERAL (SELECT CASE WHEN name = ANY (_names) AND name <> ALL (handed) THEN "switchbackfn_leave_requests".place_of(seqrelid)::numeric + seqincrement END
+               OFFSET 0) p(next)
+    WHERE next < greatest(start, seqstart) OR NOT true AND seqstart >= start AND (next - seqstart) % seqincrement <> 0);
+EXCEPTION WHEN lock_not_available THEN
+  -- The transaction that is altering it is asked at its own commit.
+  RETURN '{}';
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.summary(OUT fingerprint text, OUT settled boolean) RETURNS record
@@ -9589,6 +10652,27 @@ FROM "switchbackfn_leave_requests".cut_keys() c) s;
       SELECT json_agg(bound ORDER BY key) FROM b WHERE is_last OR key < (SELECT key FROM b WHERE is_last));
   END IF;
 END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.survey_locks(OUT wrote_own_tables boolean, OUT is_apart boolean) RETURNS record
+    LANGUAGE plpgsql
+    AS $_$
+BEGIN
+  SELECT bool_or(
+      -- A session's first temporary table empties the schema that an earlier session left, and locks it for that.
+      (l.classid, l.objid) IS DISTINCT FROM ('pg_namespace'::regclass::oid, pg_my_temp_schema())
+      AND (l.mode = 'AccessExclusiveLock' OR l.mode IN ('RowExclusiveLock', 'ExclusiveLock') AND c.relkind IN ('r', 'f', 'm'))
+      -- TRUNCATE locks these with their table. Any other cause is a change that a group refuses.
+      AND (false AND c.relkind IN ('i', 't', 'S')) IS NOT TRUE
+      AND (c.oid IS NULL AND NOT false OR c.oid = 'pg_largeobject'::regclass
+           OR c.relpersistence <> 't'
+             AND c.relnamespace::regnamespace::text !~ '^(pg_catalog$|"?switchback(fn|old|new|ix|mv|gate)?_)'
+              AND coalesce(pg_partition_root(c.oid), c.oid) <> ALL ((SELECT ARRAY['public.leave_requests']::text[]::regclass[])::regclass[]))) IS TRUE,
+    bool_or("switchbackfn_leave_requests".is_explicit(l.mode) AND c.relkind IN ('r', 'p', 'f', 'm', 'v') AND c.relpersistence <> 't'
+  AND c.relnamespace::regnamespace::text !~ '^(pg_catalog$|"?switchback(fn|old|new|ix|mv|gate)?_)') IS NOT TRUE
+  INTO wrote_own_tables, is_apart
+  FROM pg_locks l LEFT JOIN LATERAL (SELECT * FROM pg_class WHERE oid = l.relation OFFSET 0) c ON true
+  WHERE l.pid = pg_backend_pid() AND l.locktype IN ('relation', 'object') AND l.mode <> 'AccessShareLock';
+END $_$;
 
 CREATE FUNCTION switchbackfn_leave_requests.table_digests(_links integer[], _after switchbackfn_leave_requests.key, _upto switchbackfn_leave_requests.key) RETURNS TABLE(link integer, records bigint, total numeric)
     LANGUAGE plpgsql STABLE
@@ -9654,7 +10738,7 @@ BEGIN
               ELSE NOT EXISTS (SELECT FROM "switchbackfn_leave_requests".altered_forms WHERE changes_records) END;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.take(_link integer, _limit integer, _first text[], OUT admitted_at bigint, OUT reconciling boolean, OUT alone boolean, OUT epochs bigint[], OUT more boolean, OUT parcel switchbackfn_leave_requests.parcel, OUT covered integer, OUT held integer[]) RETURNS record
+CREATE FUNCTION switchbackfn_leave_requests.take(_link integer, _limit integer, _first text[], OUT admitted_at bigint, OUT reconciling boolean, OUT alone boolean, OUT epochs bigint[], OUT more boolean, OUT parcel switchbackfn_leave_requests.parcel, OUT covered integer, OUT held integer[], OUT owes_ceilings boolean) RETURNS record
     LANGUAGE plpgsql STABLE
     SET search_path TO '$user', 'public', 'pg_temp'
     SET "TimeZone" TO 'UTC'
@@ -9702,9 +10786,10 @@ BEGIN
     _keys := ARRAY(SELECT DISTINCT unnest(_keys) ORDER BY 1);
   END IF;
   more := cardinality(_keys) = _limit;
+  owes_ceilings := CASE WHEN true THEN "switchbackfn_leave_requests".owes_ceilings(_link, _keys <> '{}') END;
   _spans_links := _keys <> '{}' AND 1 > 1 AND "switchbackfn_leave_requests".spans_links(_link, _oldest);
   IF true AND _keys <> '{}' AND NOT (more OR _spans_links) THEN
-    parcel := "switchbackfn_leave_requests".pack_at_once(_link, _keys);
+    parcel := "switchbackfn_leave_requests".with_other_moves(_link, "switchbackfn_leave_requests".pack_at_once(_link, _keys));
     IF (parcel).size IS NOT NULL THEN
       RETURN;
     END IF;
@@ -9729,6 +10814,7 @@ BEGIN
   ELSIF _keys <> '{}' THEN
     parcel := "switchbackfn_leave_requests".pack(_link, _keys, NULL);
   END IF;
+  parcel := "switchbackfn_leave_requests".with_other_moves(_link, parcel);
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.take_back(_parcel switchbackfn_leave_requests.parcel) RETURNS void
@@ -9766,34 +10852,6 @@ BEGIN
   END LOOP;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.take_back_sequences(_epoch bigint, _loans text) RETURNS void
-    LANGUAGE plpgsql
-    AS $$
-DECLARE
-  _shifts "switchbackfn_leave_requests".shift[];
-BEGIN
-  IF "switchbackfn_leave_requests".is_closed_between(0, _epoch) THEN
-    WITH ended AS (
-      DELETE FROM "switchbackmv_leave_requests".loans l USING unnest(_loans::"switchbackmv_leave_requests".loans[]) back
-      WHERE (l.name, l.lent_at) = (back.name, back.lent_at) AND back.lent_at < _epoch RETURNING back.*),
-    -- The new store has declined this epoch. The row stays, so that a late call lends nothing again.
-    unused AS (
-      UPDATE "switchbackmv_leave_requests".loans l SET returned_at = _epoch FROM unnest(_loans::"switchbackmv_leave_requests".loans[]) back
-      WHERE (l.name, l.lent_at, l.high) = (back.name, back.lent_at, back.high) AND back.lent_at = _epoch AND l.returned_at IS NULL
-      RETURNING back.*)
-    SELECT array_agg(ROW(name, high, high, place, called)::"switchbackfn_leave_requests".shift) INTO _shifts FROM (TABLE ended UNION ALL TABLE unused) back;
-    -- The row makes this happen once. A table that stays may have drawn since, so its sequence only rises.
-    WITH taken AS (
-      INSERT INTO "switchbackmv_leave_requests".loans AS l SELECT * FROM unnest(_loans::"switchbackmv_leave_requests".loans[]) WHERE lent_at = _epoch
-      ON CONFLICT (name) DO UPDATE SET lent_at = _epoch WHERE l.lent_at < _epoch RETURNING name)
-    SELECT _shifts || array_agg(ROW(name, seqmin, CASE WHEN "switchbackfn_leave_requests".feeds_others(seqrelid) THEN place - 1 ELSE seqmax END, place, called)::"switchbackfn_leave_requests".shift)
-    INTO _shifts
-    FROM taken JOIN unnest(_loans::"switchbackmv_leave_requests".loans[]) USING (name) JOIN pg_sequence ON seqrelid = name::regclass
-    WHERE place BETWEEN seqmin AND seqmax;
-    PERFORM "switchbackfn_leave_requests".shift_sequences(_shifts);
-  END IF;
-END $$;
-
 CREATE FUNCTION switchbackfn_leave_requests.take_effect() RETURNS void
     LANGUAGE plpgsql
     AS $$
@@ -9827,7 +10885,7 @@ BEGIN
   PERFORM "switchbackfn_leave_requests".require_reconciling(_link, _readmit), "switchbackfn_leave_requests".raise_horizon(_link, _epochs, _counters);
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.take_slot(_link integer, _xid bigint, _gaps bigint) RETURNS void
+CREATE FUNCTION switchbackfn_leave_requests.take_slot(_link integer, _xid bigint, _is_apart boolean, _gaps bigint) RETURNS void
     LANGUAGE plpgsql
     AS $$
 DECLARE
@@ -9838,24 +10896,26 @@ DECLARE
 BEGIN
   LOOP
     _number := _number + 1;
-    _slot := "switchbackfn_leave_requests".slot(_link, _number);
-    EXIT WHEN pg_try_advisory_xact_lock(1398227473, _slot::integer);
-    IF _slot IS NULL THEN
+    _slot := "switchbackfn_leave_requests".slot(_number);
+    IF _slot IS NULL OR _number = 64 + 1 AND "switchbackfn_leave_requests".has_its_share(_link) THEN
       _pauses := _pauses + 1;
       IF _pauses > 500 THEN
         RAISE serialization_failure USING MESSAGE = 'switchback: too many commits are waiting for the old store',
           HINT = 'Retry the transaction.';
       END IF;
       _number := 0;
-      _ignored := pg_sleep(0.002);
+      _ignored := concat("switchbackfn_leave_requests".require_none_missed(_link, _gaps), pg_sleep(0.002));
+    ELSIF NOT "switchbackfn_leave_requests".is_lost("switchbackfn_leave_requests".xid_in("switchbackfn_leave_requests".in_slot(_number))) THEN
+      IF pg_try_advisory_xact_lock(1398227473, _slot::integer) THEN
+        EXIT WHEN NOT "switchbackfn_leave_requests".is_lost("switchbackfn_leave_requests".xid_in("switchbackfn_leave_requests".in_slot(_number)));
+      END IF;
     END IF;
   END LOOP;
-  WHILE "switchbackfn_leave_requests".in_slot(_link, 0) < _number LOOP
-    _ignored := "switchbackfn_leave_requests".count_up("switchbackfn_leave_requests".slot(_link, 0), 1);
+  WHILE "switchbackfn_leave_requests".in_slot(0) < _number LOOP
+    _ignored := "switchbackfn_leave_requests".count_up("switchbackfn_leave_requests".slot(0), 1);
   END LOOP;
-  _ignored := "switchbackfn_leave_requests".require_none_lost_beside(_link, _gaps);
   _ignored := "switchbackfn_leave_requests".require_none_missed(_link, _gaps);
-  _ignored := concat(set_config('switchback.sealed_in_1038803020', _slot::oid::text, true), setval(_slot, _xid));
+  _ignored := concat(set_config('switchback.sealed_in_1038803020', _slot::oid::text, true), setval(_slot, "switchbackfn_leave_requests".slot_entry(_xid, _link, _is_apart)));
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.take_up_added(_from text[], _size integer, _dropped text[]) RETURNS text[]
@@ -9901,10 +10961,24 @@ UNION ALL (SELECT t.* FROM "switchbackmv_leave_requests".added t WHERE _after.k1
     FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 FOR NO KEY UPDATE;
     IF (SELECT bool_and("switchbackfn_leave_requests".put_added(r, coalesce(_unwritten, _kept.counter = 0)))
         FROM "switchbackfn_leave_requests".without_dropped(_kept.rows, _dropped) r) IS NOT FALSE THEN
+      PERFORM "switchbackfn_leave_requests".save_unproven(k, _kept.rows, _dropped, 'added');
       DELETE FROM "switchbackmv_leave_requests".added t WHERE t."k1" = k.k1 AND t."k2" = k.k2;
     END IF;
   END LOOP;
   RETURN CASE WHEN k IS NOT NULL THEN "switchbackfn_leave_requests".parts_of(k) END;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.take_up_sequences(_epoch bigint, _passing text) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _passed "switchbackfn_leave_requests".passing := _passing::"switchbackfn_leave_requests".passing;
+BEGIN
+  IF "switchbackfn_leave_requests".is_closed_between(0, _epoch) AND -_passed.note[2][1] > greatest("switchbackfn_leave_requests".round(), "switchbackfn_leave_requests".noted_round()) THEN
+    PERFORM "switchbackfn_leave_requests".note_sequences(0, _passed.note);
+    PERFORM "switchbackfn_leave_requests".draw_from_note(_passed.uncalled);
+    PERFORM "switchbackfn_leave_requests".next_round("switchbackfn_leave_requests".noted_round());
+  END IF;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.tell_listed(_after switchbackfn_leave_requests.key, _upto switchbackfn_leave_requests.key) RETURNS void
@@ -9937,21 +11011,6 @@ BEGIN
     RAISE INFO SQLSTATE 'SB203' USING MESSAGE = 'switchback: the newest transaction that was read', HINT = extract(epoch FROM pg_postmaster_start_time())::text,
       DETAIL = (SELECT max(_next - ((_next - w::text::bigint) & 4294967295)) FROM unnest(_writers) w);
   END IF;
-END $$;
-
-CREATE FUNCTION switchbackfn_leave_requests.tend_sequences() RETURNS SETOF text
-    LANGUAGE plpgsql
-    SET lock_timeout TO '50ms'
-    AS $$
-BEGIN
-  IF true AND (SELECT bool_and(authority AND NOT alone) FROM "switchbackfn_leave_requests".valid_fences) THEN
-    RETURN QUERY SELECT name FROM "switchbackmv_leave_requests".links, unnest(ARRAY['public.leave_requests_id_seq']::text[], peer_sequences, "switchbackfn_leave_requests".sequences()) s(name, in_old, here)
-                 WHERE NOT false AND here <= in_old + 1e6 AND name NOT IN (SELECT name FROM "switchbackfn_leave_requests".borrowed);
-  ELSIF EXISTS (SELECT FROM "switchbackfn_leave_requests".valid_fences WHERE authority AND NOT alone) THEN
-    PERFORM "switchbackfn_leave_requests".return_to_blocks();
-  END IF;
-EXCEPTION WHEN lock_not_available THEN
-  RETURN;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.tied_to(_link integer, _key switchbackfn_leave_requests.key, _deposited pg_snapshot, OUT _xids bigint[], OUT _keys switchbackfn_leave_requests.key[]) RETURNS record
@@ -10087,6 +11146,7 @@ BEGIN
   IF NOT true AND EXISTS (SELECT FROM "switchbackmv_leave_requests".misfits) THEN
     DELETE FROM "switchbackmv_leave_requests".misfits
     WHERE ctid = ANY (ARRAY(SELECT (SELECT t.ctid FROM "switchbackmv_leave_requests".misfits t WHERE t."k1" = k.k1 AND t."k2" = k.k2) FROM unnest(_keys) k));
+    PERFORM "switchbackfn_leave_requests".forget_held_back(_keys);
   END IF;
 EXCEPTION WHEN OTHERS OR query_canceled OR assert_failure THEN
   GET STACKED DIAGNOSTICS _context = PG_EXCEPTION_CONTEXT, _constraint = CONSTRAINT_NAME;
@@ -10102,8 +11162,8 @@ EXCEPTION WHEN OTHERS OR query_canceled OR assert_failure THEN
     _middle := _units[cardinality(_units) / 2];
     _first_half := ARRAY(SELECT r FROM "switchbackfn_leave_requests".try_items(_link, ARRAY(SELECT i FROM unnest(_items) i
       WHERE unit <= _middle), _replace, true, _many_clash) r);
-    IF true AND (SELECT count(*) FROM unnest(_first_half) WHERE clash) >= 16 THEN
-      _many_clash := "switchbackfn_leave_requests".may_replace();
+    IF (SELECT count(*) FROM unnest(_first_half) WHERE clash) >= 16 THEN
+      _many_clash := CASE WHEN true THEN "switchbackfn_leave_requests".may_replace() ELSE "switchbackfn_leave_requests".are_tried_again(_link, _keys) END;
     END IF;
     RETURN QUERY SELECT * FROM unnest(_first_half);
     RETURN QUERY SELECT * FROM "switchbackfn_leave_requests".try_items(_link, ARRAY(SELECT i FROM unnest(_items) i
@@ -10148,26 +11208,9 @@ END $$;
 CREATE FUNCTION switchbackfn_leave_requests.unfinished(_link integer) RETURNS TABLE(run bigint, xid bigint, state text, millis bigint, slot integer)
     LANGUAGE plpgsql
     AS $$
-DECLARE
-  _run bigint;
-  _reconciling boolean;
-  _xids bigint[];
 BEGIN
-  SELECT admitted_at, reconciling INTO _run, _reconciling FROM "switchbackmv_leave_requests".links
-  WHERE link = _link AND EXISTS (SELECT FROM "switchbackfn_leave_requests".valid_fences WHERE link = _link AND NOT alone);
-  IF NOT _reconciling THEN
-    _xids := ARRAY(SELECT "switchbackfn_leave_requests".in_slot(_link, n) FROM generate_series(1, "switchbackfn_leave_requests".in_slot(_link, 0)::integer) n);
-  END IF;
-  RETURN QUERY
-    WITH prepared AS (SELECT * FROM "switchbackfn_leave_requests".prepared(_link)),
-    slotted AS MATERIALIZED (
-      SELECT s.*, "switchbackfn_leave_requests".status_of(abs(s.xid)) AS status FROM unnest(_xids) WITH ORDINALITY s(xid, n)
-      WHERE s.xid <> 0)
-    SELECT p.run, p.xid, 'PREPARED', p.millis, 0 FROM prepared p
-    UNION ALL
-    SELECT _run, abs(s.xid), CASE status WHEN 'aborted' THEN 'LOST' ELSE 'OPEN' END, 0, n::integer FROM slotted s
-    WHERE (status = 'in progress' OR status = 'aborted' AND s.xid > 0)
-      AND NOT EXISTS (SELECT FROM prepared p WHERE (p.run, p.xid) = (_run, abs(s.xid)));
+  RETURN QUERY SELECT * FROM "switchbackfn_leave_requests".in_flight(_link);
+  PERFORM "switchbackfn_leave_requests".give_up_idle_slots();
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.unfit_and_added(_unfit text, _added switchbackfn_leave_requests.addition[]) RETURNS text
@@ -10236,14 +11279,10 @@ END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.unseal() RETURNS void
     LANGUAGE plpgsql
-    AS $_$
+    AS $$
 BEGIN
-  PERFORM setval(c.oid, 0) FROM pg_class c
-    JOIN pg_locks l ON (l.classid, l.objid, l.objsubid) = (1398227473, c.oid, 2)
-  WHERE c.oid = nullif(current_setting('switchback.sealed_in_1038803020', true), '')::oid AND c.relnamespace = '"switchbackmv_leave_requests"'::regnamespace
-    AND starts_with(c.relname, 'slot_') AND NOT c.relname ~ '_0$' AND l.pid = pg_backend_pid()
-    AND NOT "switchbackfn_leave_requests".is_lost(pg_sequence_last_value(c.oid));
-END $_$;
+  PERFORM setval("switchbackfn_leave_requests".own_slot(), 0);
+END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.unsettled_keys(_links integer[]) RETURNS switchbackfn_leave_requests.key[]
     LANGUAGE plpgsql
@@ -10259,6 +11298,33 @@ BEGIN
   RETURN CASE WHEN cardinality(_keys) < 2000 THEN _keys END;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.unsettled_parts(_xids bigint[]) RETURNS TABLE(writer bigint, part jsonb)
+    LANGUAGE plpgsql STABLE
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    AS $$
+BEGIN
+  RETURN QUERY
+    SELECT x.id, "switchbackfn_leave_requests".part_of(array_agg(ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key), array_agg(k.epoch), array_agg(k.counter))
+    FROM unnest(_xids) x(id), LATERAL (SELECT * FROM "switchbackmv_leave_requests".outbox WHERE xid = x.id AND xid <> 0 LIMIT 100) k GROUP BY x.id;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.unsettled_relations(_links integer[]) RETURNS oid[]
     LANGUAGE plpgsql
     AS $$
@@ -10268,6 +11334,43 @@ BEGIN
   RETURN "switchbackfn_leave_requests".relations_of(CASE WHEN _keys <> '{}' THEN ARRAY['public.leave_requests']::text[]::regclass[]::regclass[] ELSE (SELECT ARRAY['public.leave_requests']::text[]::regclass[])::regclass[] END);
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.unsettled_repairs(_link integer) RETURNS text
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    SET lock_timeout TO '2s'
+    AS $$
+DECLARE
+  _schema text;
+BEGIN
+  FOR _schema IN SELECT "switchbackfn_leave_requests".other_moves() UNION SELECT '"switchbackfn_leave_requests"'::regnamespace::text ORDER BY 1 LOOP
+    EXECUTE format('SELECT %s.forget_parts_that_came()', _schema);
+  END LOOP;
+  RETURN (
+    SELECT format('the %s store has been restored, and %s; they are named in the rows of %s.repairs that have the key %s: mend what you need, and delete those rows',
+                  CASE WHEN true THEN 'old' ELSE 'new' END,
+                  CASE marker WHEN 'missing_part' THEN format('lacks records of %s that were written together with ones that it has taken back', rows -> marker ->> 'dataset')
+                              ELSE 'has been given back values that may belong to a dropped column of the same name' END, '"switchback_leave_requests"', marker)
+    FROM "switchback_leave_requests".repairs, unnest('{missing_part, unproven_values}'::text[]) marker
+    WHERE jsonb_typeof(rows -> marker) = 'object' AND rows -> 'link' = to_jsonb(_link) ORDER BY id LIMIT 1);
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.without_prose(_sql text) RETURNS text
     LANGUAGE sql IMMUTABLE
     RETURN regexp_replace(_sql, '--[^\n]*|/\*(?:[^*]|\*+[^*/])*\*+/|\m[eE]''(?:[^''\\]|\\.|'''')*''|''[^'']*'''::text, ' '::text, 'g'::text);
@@ -10275,6 +11378,19 @@ CREATE FUNCTION switchbackfn_leave_requests.without_prose(_sql text) RETURNS tex
 CREATE FUNCTION switchbackfn_leave_requests.unsteadiness(_sql text) RETURNS text
     LANGUAGE sql STABLE
     RETURN COALESCE(('uses '::text || lower("substring"(regexp_replace(switchbackfn_leave_requests.without_prose(_sql), '("\w+"|\.\w+\M)(?!\s*\()'::text, ' '::text, 'g'::text), '(?i)\m(execute\M|current_(?:date|time|timestamp|user|role)\M|localtime(?:stamp)?\M|session_user\M|age(?=\s*\([^,()]*\))|(?:now|(?:clock|statement|transaction)_timestamp|timeofday|current_setting|lo_get|loread|ts_stat|(?:query|table|cursor|schema|database)_to_xml\w*)(?=\s*\())'::text))), (('reads the clock, by taking the word '::text || switchbackfn_leave_requests.clock_word(_sql)) || ' for a date or a time'::text));
+
+CREATE FUNCTION switchbackfn_leave_requests.untold_numbers() RETURNS text
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _used text[] := "switchbackfn_leave_requests".used_sequences();
+BEGIN
+  IF _used = '{}' THEN
+    RETURN NULL;
+  END IF;
+  PERFORM "switchbackfn_leave_requests".require_in_blocks(_used) WHERE true;
+  RETURN CASE WHEN "switchbackfn_leave_requests".has_untold(_used, "switchbackfn_leave_requests".has_written()) THEN "switchbackfn_leave_requests".sequences(true) END;
+END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.update_columns(_name text, _table text, _same_row text, _assignments text[], _rows anyarray, _columns bit varying[]) RETURNS boolean
     LANGUAGE plpgsql
@@ -10352,6 +11468,20 @@ CREATE FUNCTION switchbackfn_leave_requests.update_of(_table text, _list text, _
   SELECT format('UPDATE %s t SET %s FROM %s r WHERE %s', _table, _list, _rows, _same_row)
 $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.used_sequences() RETURNS text[]
+    LANGUAGE plpgsql
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    AS $$
+BEGIN
+  IF NOT true OR current_setting('transaction_read_only')::boolean THEN
+    RETURN '{}';
+  END IF;
+  RETURN ARRAY(
+    SELECT seqrelid::regclass::text FROM pg_sequence
+    WHERE CASE WHEN pg_stat_get_xact_blocks_fetched(seqrelid) > 0 OR seqcache > 1 OR (SELECT NOT current_setting('track_counts')::boolean)
+               THEN seqrelid::regclass::text = ANY (ARRAY['public.leave_requests_id_seq']::text[]) END);
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.vacate(_keys switchbackfn_leave_requests.key[]) RETURNS void
     LANGUAGE plpgsql
     AS $$
@@ -10415,6 +11545,14 @@ BEGIN
   END LOOP;
   PERFORM set_config('switchback.landing_1038803020', '', true);
 END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.values_in(_report bigint[]) RETURNS TABLE(name text, value bigint, round bigint, n bigint)
+    LANGUAGE sql STABLE
+    AS $$
+  SELECT name, value, -coalesce(round, _report[2][1], 0), n
+  FROM unnest(ARRAY['public.leave_requests_id_seq']::text[], "switchbackfn_leave_requests".row_of(_report, 1), "switchbackfn_leave_requests".row_of(_report, 2)) WITH ORDINALITY t(name, value, round, n)
+  WHERE name IS NOT NULL
+$$;
 
 CREATE FUNCTION switchbackfn_leave_requests.versions_between(_link integer, _after switchbackfn_leave_requests.key, _upto switchbackfn_leave_requests.key) RETURNS switchbackfn_leave_requests.item[]
     LANGUAGE plpgsql STABLE
@@ -10552,6 +11690,22 @@ CASE WHEN current_setting('client_min_messages') = 'error' THEN set_config('clie
   RAISE WARNING USING ERRCODE = 'SB202', MESSAGE = 'switchback: a moving dataset was written', SCHEMA = _schema, DETAIL = _xid;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.watch_for_loads() RETURNS void
+    LANGUAGE plpgsql
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    AS $$
+DECLARE
+  _body text := (
+    SELECT format('SELECT CASE WHEN pg_catalog.pg_backend_pid() IS NOT NULL THEN %s.held_loads_when_planned()'
+                  ' ELSE ARRAY[pg_catalog.cardinality(ARRAY[pg_catalog.pg_backend_pid()::pg_catalog.regclass%s])::pg_catalog.text] END',
+                  '"switchbackfn_leave_requests"', string_agg(format(', %L::pg_catalog.regclass', id::oid), '' ORDER BY id))
+    FROM "switchback_leave_requests".trigger_marks, LATERAL (SELECT to_regclass(relation) UNION SELECT relid FROM pg_partition_tree(to_regclass(relation))) m(id));
+BEGIN
+  IF _body <> (SELECT prosrc FROM pg_proc WHERE oid = to_regproc('"switchbackfn_leave_requests"' || '.held_loads')) THEN
+    EXECUTE format('CREATE OR REPLACE FUNCTION %s.held_loads() RETURNS text[] LANGUAGE sql STABLE AS %L', '"switchbackfn_leave_requests"', _body);
+  END IF;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.whole_transactions(_link integer, _wanted switchbackfn_leave_requests.key[], _awaited integer, OUT _keys switchbackfn_leave_requests.key[], OUT _taken integer, OUT _held switchbackfn_leave_requests.key[], OUT _bulk boolean) RETURNS record
     LANGUAGE plpgsql STABLE
     AS $$
@@ -10651,20 +11805,26 @@ BEGIN
   RETURN _value;
 END $_$;
 
-CREATE FUNCTION switchbackfn_leave_requests.with_unreported(_known bigint[]) RETURNS bigint[]
-    LANGUAGE plpgsql
+CREATE FUNCTION switchbackfn_leave_requests.with_other_moves(_link integer, _parcel switchbackfn_leave_requests.parcel) RETURNS switchbackfn_leave_requests.parcel
+    LANGUAGE plpgsql STABLE
     AS $$
+#variable_conflict use_column
+DECLARE
+  _halves "switchbackfn_leave_requests".parcel[];
 BEGIN
-  RETURN ARRAY(SELECT _known[n] + least(10000000, greatest(most - greatest(_known[n], 0), 0) / 256) FROM "switchbackfn_leave_requests".blocks() ORDER BY n);
-END $$;
-
-CREATE FUNCTION switchbackfn_leave_requests.with_untold(_known bigint[]) RETURNS bigint[]
-    LANGUAGE plpgsql
-    AS $$
-BEGIN
-  RETURN ARRAY(
-    SELECT known + least(1000::numeric * seqincrement, greatest(seqmax - greatest(known, 0), 0) / 256)::bigint
-    FROM unnest(ARRAY['public.leave_requests_id_seq']::text[], _known) WITH ORDINALITY s(name, known, n) JOIN pg_sequence ON seqrelid = name::regclass ORDER BY n);
+  IF _parcel.size IS NULL OR NOT EXISTS (SELECT FROM "switchbackfn_leave_requests".other_moves()) THEN
+    RETURN _parcel;
+  END IF;
+  _halves := ARRAY(
+    SELECT "switchbackfn_leave_requests".rider_of(jsonb_build_object('taken_back', own.part, 'missing_part', other.part))
+    FROM "switchbackfn_leave_requests".parts_in_other_moves(ARRAY(
+      SELECT DISTINCT e.xid FROM unnest(_parcel.keys::"switchbackfn_leave_requests".key[]) k,
+        LATERAL (SELECT xid FROM "switchbackmv_leave_requests".outbox t WHERE link = _link AND t."k1" = k.k1 AND t."k2" = k.k2 AND xid + 0 <> 0 OFFSET 0) e)) other,
+      "switchbackfn_leave_requests".unsettled_parts(ARRAY[other.writer]) own);
+  IF _halves <> '{}' THEN
+    _parcel.settled := "switchbackfn_leave_requests".riding(_link, "switchbackfn_leave_requests".parcels_of((_parcel.settled::"switchbackfn_leave_requests".riders).parcels) || _halves, false);
+  END IF;
+  RETURN _parcel;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.withdraw(_link integer) RETURNS switchbackfn_leave_requests.parcel
@@ -10688,11 +11848,13 @@ $_$;
 
 CREATE FUNCTION switchbackfn_leave_requests.without_dropped(_rows jsonb, _dropped text[]) RETURNS SETOF jsonb
     LANGUAGE sql IMMUTABLE
-    AS $$
+    AS $_$
   SELECT jsonb_set(r, '{values}', staying) FROM jsonb_array_elements(_rows) r, LATERAL (
-    SELECT (r -> 'values') - ARRAY(SELECT key FROM jsonb_each_text(r -> 'origins') WHERE value = ANY (_dropped))
+    SELECT (r -> 'values') - ARRAY(
+      SELECT key FROM jsonb_each_text(r -> 'origins'), regexp_replace(value, ' [0-9]+$', '') of_table
+      WHERE value = ANY (_dropped) OR 'unproven ' || of_table = ANY (_dropped) AND 'proven ' || of_table || ' ' || key <> ALL (_dropped))
   ) v(staying) WHERE staying <> '{}'
-$$;
+$_$;
 
 CREATE FUNCTION switchbackfn_leave_requests.words(_sql text) RETURNS TABLE(sort text, schema name, word name)
     LANGUAGE plpgsql IMMUTABLE ROWS 20
@@ -10863,8 +12025,7 @@ greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM 
 
     _records := "switchbackfn_leave_requests".load_old(_keys);
     _ignored := "switchbackfn_leave_requests".require_kept(_keys, _given, _records);
-        _ignored := concat("switchbackfn_leave_requests".post(_keys, _atomic OR current_setting('switchback.captured', true) IS NOT DISTINCT FROM 'on'),
-                       CASE WHEN _mark IS NULL THEN "switchbackfn_leave_requests".note_written_alone() END);
+        _ignored := concat("switchbackfn_leave_requests".post(_keys, _atomic OR current_setting('switchback.captured', true) IS NOT DISTINCT FROM 'on'));
 
     -- The version is read again because a user's trigger that writes the record raises it too.
     _applied := ARRAY(
@@ -11090,9 +12251,7 @@ SELECT * FROM "switchbackfn_leave_requests"."wait for contract of extract-leave,
     END IF;
   END IF;
   -- An authority's stamp is its epoch. A record that a transaction ties to others must travel with them.
-  IF _answer.mark IS NULL THEN
-    PERFORM "switchbackfn_leave_requests".note_written_alone();
-  ELSE
+  IF _answer.mark IS NOT NULL THEN
     DECLARE
       _link integer := ((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer / 16;
       _apart boolean;
@@ -11190,6 +12349,7 @@ DECLARE
 BEGIN
 
   IF TG_OP = 'INSERT' THEN
+
     _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM new_rows r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1, k2)::"switchbackfn_leave_requests".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
 SELECT DISTINCT ON (k1, k2) k1, k2 FROM ((SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM new_rows r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL LIMIT 500)) written ORDER BY k1, k2, age) k) END;
     IF _keys IS NULL THEN
@@ -11200,6 +12360,7 @@ SELECT DISTINCT ON (k1, k2) k1, k2, pg_catalog.max(age) OVER (PARTITION BY k1, k
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500;
     END IF;
   ELSIF TG_OP = 'UPDATE' THEN
+
     _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM old_rows r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1, k2)::"switchbackfn_leave_requests".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
 SELECT DISTINCT ON (k1, k2) k1, k2 FROM ((SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM old_rows r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL LIMIT 500) UNION ALL (SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 1 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM new_rows r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL LIMIT 500)) written ORDER BY k1, k2, age) k) END;
     IF _keys IS NULL THEN
@@ -11210,6 +12371,7 @@ SELECT DISTINCT ON (k1, k2) k1, k2, pg_catalog.max(age) OVER (PARTITION BY k1, k
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500;
     END IF;
   ELSE
+
     _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM old_rows r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1, k2)::"switchbackfn_leave_requests".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
 SELECT DISTINCT ON (k1, k2) k1, k2 FROM ((SELECT (ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "id", _2 AS "first_day", _3 AS "days", _4 AS "reason", _5 AS "status", _6 AS "note", _7 AS "revision" FROM old_rows r(_0, _1, _2, _3, _4, _5, _6, _7) WHERE NULL::"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" IS NULL) t WHERE (t."employee_id", t."id") IS NOT NULL LIMIT 500)) written ORDER BY k1, k2, age) k) END;
     IF _keys IS NULL THEN
@@ -11292,6 +12454,10 @@ BEGIN
   END IF;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.xid_in(_entry bigint) RETURNS bigint
+    LANGUAGE sql IMMUTABLE
+    RETURN (_entry >> 12);
+
 CREATE FUNCTION switchbacksql_leave_requests.after_commits(before text) RETURNS void
     LANGUAGE plpgsql SECURITY DEFINER
     SET search_path TO 'pg_catalog', 'pg_temp'
@@ -11348,6 +12514,9 @@ BEGIN
   IF current_setting('switchback.captured', true) = 'on' THEN
     PERFORM "switchbackfn_leave_requests".pack_ahead();
   END IF;
+  IF _writer IS NOT NULL THEN
+    PERFORM "switchbackfn_leave_requests".has_untold_numbers(true);
+  END IF;
   IF current_setting('synchronous_standby_names') <> '' THEN
     PERFORM pg_logical_emit_message(true, 'switchback', '');
     -- Only a warning tells that the wait was cancelled.
@@ -11398,20 +12567,27 @@ CREATE FUNCTION switchbacksql_leave_requests.copies_read(datasets text[]) RETURN
 DECLARE
   _dataset text;
   _function regproc;
-  _links jsonb;
-  _read jsonb := '{}';
+  _part text;
+  _said jsonb;
+  _read jsonb := '{"links": {}}';
 BEGIN
-  FOR _dataset IN SELECT unnest(datasets) UNION SELECT "switchbacksql_leave_requests".neighbours() LOOP
-    _function := to_regproc(format('%I.links_read', 'switchbacksql_' || _dataset));
+  FOR _dataset, _function, _part IN
+    SELECT dataset, to_regproc(format('%I.%I', 'switchbacksql_' || dataset, name)), part
+    FROM (SELECT unnest(datasets) UNION SELECT "switchbacksql_leave_requests".neighbours()) d(dataset),
+         (VALUES ('links_read', 'links'), ('mirror_read', 'mirrors'), ('require_admitted_if_read', NULL)) f(name, part)
+    WHERE part IS NOT NULL OR dataset = ANY (datasets)
+  LOOP
     CONTINUE WHEN _function IS NULL;
     BEGIN
-      EXECUTE format('SELECT %s()', _function) INTO _links;
-      _read := _read || jsonb_build_object(_dataset, _links);
+      EXECUTE format('SELECT to_jsonb(%s())', _function) INTO _said;
+      IF _part IS NOT NULL AND _said IS NOT NULL THEN
+        _read := _read || jsonb_build_object(_part, coalesce(_read -> _part, '{}') || jsonb_build_object(_dataset, _said));
+      END IF;
     EXCEPTION WHEN undefined_table OR undefined_function OR invalid_schema_name THEN
       NULL; -- That move's copy is being dropped.
     END;
   END LOOP;
-  RETURN jsonb_build_object('links', jsonb_strip_nulls(_read));
+  RETURN _read;
 END $$;
 
 CREATE FUNCTION switchbacksql_leave_requests.doubt(transaction_id bigint) RETURNS void
@@ -11439,6 +12615,7 @@ BEGIN
   END IF;
   admission := "switchbackfn_leave_requests".standing_for_port() || jsonb_build_object(
     'gate', _gate || '.gate', 'has_neighbours', EXISTS (SELECT FROM "switchbacksql_leave_requests".neighbours()), 'keeps_new_tables', false,
+    'type_numbers', (SELECT md5(string_agg(digest, '' ORDER BY place, origin)) FROM "switchback_leave_requests".type_numbers WHERE home = tableoid),
     'checks_every_commit', false OR current_setting('synchronous_standby_names') <> ''
                            OR current_setting('default_transaction_isolation') NOT LIKE 'read%committed');
   -- Names go as hex, since the session may have any encoding.
@@ -11453,6 +12630,14 @@ BEGIN
     AND NOT EXISTS (SELECT FROM pg_type e JOIN pg_class c ON c.oid = e.typrelid
                     WHERE e.oid = coalesce(nullif(t.typelem, 0), t.oid) AND c.relkind <> 'c');
 END $_$;
+
+CREATE FUNCTION switchbacksql_leave_requests.keep_locks() RETURNS void
+    LANGUAGE plpgsql SECURITY DEFINER
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    AS $$
+BEGIN
+  PERFORM "switchbackfn_leave_requests".keep_locks();
+END $$;
 
 CREATE FUNCTION switchbacksql_leave_requests.keep_spots() RETURNS void
     LANGUAGE plpgsql SECURITY DEFINER
@@ -11638,7 +12823,10 @@ DECLARE
   _none_deleted boolean;
   _written "switchbackfn_leave_requests".spot[];
 BEGIN
-  IF _read IS NULL OR (_keys <> '{}') IS NOT TRUE THEN
+  IF EXISTS (SELECT FROM "switchbackmv_leave_requests".fences WHERE link = ANY (_links) AND NOT authority) THEN
+    -- A mirror's writes have no entry that would name their records.
+    RETURN true;
+  ELSIF _read IS NULL OR (_keys <> '{}') IS NOT TRUE THEN
     RETURN "switchbackfn_leave_requests".has_unsettled(_links);
   END IF;
   _none_deleted := (SELECT count(r."employee_id") FROM unnest("switchbackfn_leave_requests".load_old(_keys)) r) = cardinality(_keys);
@@ -11682,7 +12870,9 @@ DECLARE
   _relations oid[];
   _locked oid[];
 BEGIN
-  IF NOT "switchbackfn_leave_requests".has_unsettled(_links) THEN
+  IF "switchbackfn_leave_requests".has_untold_numbers() OR "switchbackfn_leave_requests".may_be_ahead(_links) THEN
+    RETURN true;
+  ELSIF NOT "switchbackfn_leave_requests".has_unsettled(_links) THEN
     RETURN false;
   END IF;
   _relations := "switchbackfn_leave_requests".unsettled_relations(_links);
@@ -11690,6 +12880,50 @@ BEGIN
                                                            AND mode <> 'SIReadLock');
   RETURN NOT current_setting('track_counts')::boolean OR EXISTS (
     SELECT FROM unnest(_relations) id WHERE id = ANY (_locked) OR pg_stat_get_xact_numscans(id) > 0);
+END $$;
+
+CREATE FUNCTION switchbacksql_leave_requests.mirror_read() RETURNS jsonb
+    LANGUAGE plpgsql SECURITY DEFINER
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    AS $$
+DECLARE
+  _mirror jsonb;
+BEGIN
+  IF NOT true OR to_regnamespace('"switchbackmv_leave_requests"') IS NULL THEN
+    RETURN NULL;
+  END IF;
+  SELECT jsonb_build_object('layout', (SELECT layout FROM "switchback_leave_requests".state), 'links', jsonb_agg(l), 'lags',
+    CASE WHEN current_setting('transaction_isolation') = 'serializable' THEN true
+         ELSE "switchbackfn_leave_requests".has_unsettled(array_agg(link)) OR EXISTS (SELECT FROM "switchbackmv_leave_requests".decisions WHERE place IS NOT NULL) END, 'unsettled',
+    CASE WHEN NOT "switchbacksql_leave_requests".unsettled(array_agg(link)) THEN false
+         WHEN current_setting('transaction_isolation') = 'serializable' THEN "switchbackfn_leave_requests".has_read_tables()
+         ELSE "switchbacksql_leave_requests".met_unsettled_table(array_agg(link)) END)
+  INTO _mirror
+  FROM (SELECT link, array_agg(epoch ORDER BY bucket) AS epochs FROM "switchbackmv_leave_requests".fences WHERE NOT alone GROUP BY link) l
+  HAVING count(*) > 0;
+  IF (_mirror -> 'lags')::boolean AND "switchbackfn_leave_requests".is_used_by_sender() THEN
+    _mirror := _mirror || '{"unsettled": true}';
+  END IF;
+  RAISE no_data_found;
+EXCEPTION WHEN no_data_found THEN
+  RETURN _mirror;
 END $$;
 
 CREATE FUNCTION switchbacksql_leave_requests.neighbours() RETURNS SETOF text
@@ -11701,6 +12935,22 @@ CREATE FUNCTION switchbacksql_leave_requests.neighbours() RETURNS SETOF text
     AND nspowner = (SELECT nspowner FROM pg_namespace own WHERE own.oid = to_regnamespace('"switchbacksql_leave_requests"') AND own.oid <> n.oid)
 $$;
 
+CREATE FUNCTION switchbacksql_leave_requests.note_notifying() RETURNS void
+    LANGUAGE plpgsql SECURITY DEFINER
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    AS $$
+BEGIN
+  IF pg_current_xact_id_if_assigned() IS NOT NULL AND NOT current_setting('transaction_read_only')::boolean THEN
+    IF (CASE WHEN NOT true AND NOT pg_has_role('pg_signal_backend', 'USAGE') THEN EXISTS (
+          SELECT FROM pg_stat_activity JOIN pg_roles r ON r.oid = usesysid
+          WHERE datname = current_database() AND pid <> pg_backend_pid() AND NOT rolsuper AND NOT pg_has_role(r.oid, 'USAGE')) END) THEN
+      RAISE feature_not_supported USING HINT = format('Run in the new store: GRANT pg_signal_backend TO %I.', current_user),
+        MESSAGE = 'switchback: this session notifies, and if its commit were broken off the agents could not end the listeners that had missed that';
+    END IF;
+    PERFORM setval(noted, 1) FROM to_regclass('"switchbackmv_leave_requests"' || '.has_notified') noted WHERE pg_sequence_last_value(noted) IS NULL;
+  END IF;
+END $$;
+
 CREATE FUNCTION switchbacksql_leave_requests.outwait_orphans(_links integer[]) RETURNS void
     LANGUAGE plpgsql SECURITY DEFINER
     SET search_path TO 'pg_catalog', 'pg_temp'
@@ -11711,7 +12961,7 @@ DECLARE
   _link integer;
 BEGIN
   -- Or this transaction's writes of the catalogs would count against the next one, in move_catalogs.sql.
-  PERFORM pg_stat_force_next_flush();
+  PERFORM pg_stat_force_next_flush(), set_config('switchback.first_link', _links[1]::text, false);
   IF current_setting('transaction_isolation') NOT LIKE 'read%committed' THEN
     RETURN;
   END IF;
@@ -11720,9 +12970,35 @@ BEGIN
       IF clock_timestamp() > statement_timestamp() + interval '3 s' THEN
         PERFORM "switchbackfn_leave_requests".require_no_orphan(_link);
       END IF;
-      PERFORM "switchbackfn_leave_requests".require_current("switchbackfn_leave_requests".gaps(_link)), pg_sleep(0.01);
+      PERFORM "switchbackfn_leave_requests".require_none_missed(_link, "switchbackfn_leave_requests".gaps(_link)) WHERE pg_current_xact_id_if_assigned() IS NOT NULL;
+      PERFORM pg_sleep(0.01);
     END LOOP;
   END LOOP;
+END $$;
+
+CREATE FUNCTION switchbacksql_leave_requests.require_admitted_if_read() RETURNS void
+    LANGUAGE plpgsql SECURITY DEFINER
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    AS $$
+BEGIN
+  IF (CASE WHEN to_regnamespace('"switchbackmv_leave_requests"') IS NULL THEN NOT EXISTS (SELECT FROM "switchback_leave_requests".boot WHERE only_row AND admitted AND started_at OPERATOR(pg_catalog.=) pg_catalog.pg_postmaster_start_time() AND "switchback_leave_requests".is_at_home(token)) END) THEN
+    PERFORM pg_stat_force_next_flush()
+    FROM "switchback_leave_requests".state, unnest(tables) name, LATERAL (SELECT to_regclass(name) UNION SELECT relid FROM pg_partition_tree(to_regclass(name))) t(id)
+    WHERE pg_stat_get_xact_numscans(id) > 0 OR id IN (SELECT relation FROM pg_lock_status() WHERE pid::text IN (pg_backend_pid()::text, current_setting('switchback.sender', true)));
+    IF FOUND THEN
+      RAISE SQLSTATE 'SB421' USING
+        MESSAGE = format('switchback: the server has restarted, and %s, whose tables the transaction has used, waits for its readmit', 'leave_requests');
+    END IF;
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbacksql_leave_requests.require_no_orphans(_links integer[]) RETURNS void
+    LANGUAGE plpgsql SECURITY DEFINER
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    SET jit TO 'off'
+    AS $$
+BEGIN
+  PERFORM pg_stat_force_next_flush(), "switchbackfn_leave_requests".require_no_orphan(link) FROM unnest(_links) link;
 END $$;
 
 CREATE FUNCTION switchbacksql_leave_requests.seal(_gaps bigint, _pass text, OUT link text, OUT run text, OUT xid text, OUT stamps text, OUT prepare_as text, OUT parcel bytea) RETURNS record
@@ -11746,19 +13022,22 @@ CREATE FUNCTION switchbacksql_leave_requests.seal(_gaps bigint, _pass text, OUT 
     SET xmloption TO 'content'
     SET lc_monetary TO 'C'
     AS $$
+DECLARE
+  _numbers text := CASE WHEN true THEN "switchbackfn_leave_requests".untold_numbers() END;
 BEGIN
-  IF pg_current_xact_id_if_assigned() IS NULL THEN
+  IF pg_current_xact_id_if_assigned() IS NULL AND _numbers IS NULL THEN
     RETURN;
   END IF;
   IF NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".pass WHERE pass = _pass)
-     AND NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".former_pass WHERE pass = _pass AND now() < begun_before) AND "switchbackfn_leave_requests".has_written() THEN
+     AND NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".former_pass WHERE pass = _pass AND now() < begun_before)
+     AND (_numbers IS NOT NULL OR "switchbackfn_leave_requests".has_written()) THEN
     RAISE insufficient_privilege USING MESSAGE = 'switchback: only a router''s SQL port may seal a transaction';
   END IF;
   IF current_setting('transaction_isolation') NOT LIKE 'read%committed' THEN
     PERFORM "switchbackfn_leave_requests".require_no_rewrite(tables, true) FROM "switchback_leave_requests".state;
   END IF;
   PERFORM "switchbackfn_leave_requests".require_two_copies(coalesce("switchbackfn_leave_requests".written_catalog(), "switchbackfn_leave_requests".changed_part()));
-  SELECT * INTO link, run, xid, stamps, prepare_as, parcel FROM "switchbackfn_leave_requests".seal(_gaps, NULL);
+  SELECT * INTO link, run, xid, stamps, prepare_as, parcel FROM "switchbackfn_leave_requests".seal(_gaps, NULL, _numbers);
 END $$;
 
 CREATE FUNCTION switchbacksql_leave_requests.told_types(known text) RETURNS text
@@ -11783,6 +13062,15 @@ BEGIN
   RETURN (SELECT coalesce(json_agg(t), '[]')
           FROM (SELECT program, type_name, number FROM "switchback_leave_requests".told_types WHERE login = session_user) t);
 END $_$;
+
+CREATE FUNCTION switchbacksql_leave_requests.type_numbers() RETURNS text
+    LANGUAGE plpgsql STABLE SECURITY DEFINER
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    AS $$
+BEGIN
+  RETURN (SELECT coalesce(jsonb_agg(jsonb_build_object('origin', origin, 'numbers', numbers) ORDER BY place, origin), '[]')
+          FROM "switchback_leave_requests".type_numbers WHERE home = tableoid);
+END $$;
 
 CREATE FUNCTION switchbacksql_leave_requests.unseal() RETURNS void
     LANGUAGE plpgsql SECURITY DEFINER
@@ -11818,8 +13106,8 @@ CREATE FUNCTION switchbacksql_leave_requests.unsettled(links integer[]) RETURNS 
     AS $$
 BEGIN
   -- The flush keeps this transaction's scans from counting against the next one, in met_unsettled_table.
-  RETURN CASE WHEN current_setting('transaction_isolation') = 'serializable' OR "switchbackfn_leave_requests".may_be_ahead(links)
-                   OR "switchbackfn_leave_requests".has_unsettled(links) AND NOT "switchbackfn_leave_requests".has_only_altered(links)
+  RETURN CASE WHEN "switchbackfn_leave_requests".has_untold_numbers() OR current_setting('transaction_isolation') = 'serializable'
+                   OR "switchbackfn_leave_requests".may_be_ahead(links) OR "switchbackfn_leave_requests".has_unsettled(links) AND NOT "switchbackfn_leave_requests".has_only_altered(links)
               THEN pg_stat_force_next_flush() IS NOT NULL ELSE false END;
 END $$;
 
@@ -11990,6 +13278,14 @@ CREATE TABLE switchback_leave_requests.trigger_marks (
     relation text NOT NULL,
     mark text,
     bypassed boolean NOT NULL
+);
+
+CREATE TABLE switchback_leave_requests.type_numbers (
+    origin jsonb NOT NULL,
+    place integer NOT NULL,
+    home oid NOT NULL,
+    numbers jsonb NOT NULL,
+    digest text NOT NULL
 );
 
 CREATE TABLE switchback_leave_requests.unconfirmed (
@@ -12253,33 +13549,6 @@ CREATE TABLE switchbackfn_leave_requests.backlogs (
     untied boolean NOT NULL
 );
 
-CREATE VIEW switchbackfn_leave_requests.running AS
- SELECT boot.token
-   FROM switchback_leave_requests.boot
-  WHERE ((boot.started_at = pg_postmaster_start_time()) AND switchback_leave_requests.is_at_home(boot.token));
-
-CREATE TABLE switchbackmv_leave_requests.loans (
-    name text NOT NULL,
-    lent_at bigint NOT NULL,
-    place bigint NOT NULL,
-    called boolean NOT NULL,
-    high bigint NOT NULL,
-    returned_at bigint,
-    boot text
-);
-
-CREATE VIEW switchbackfn_leave_requests.borrowed AS
- SELECT loans.name,
-    loans.lent_at,
-    loans.place,
-    loans.called,
-    loans.high,
-    loans.returned_at,
-    loans.boot
-   FROM switchbackmv_leave_requests.loans
-  WHERE ((loans.returned_at IS NULL) AND (loans.boot = ( SELECT running.token
-           FROM switchbackfn_leave_requests.running)));
-
 CREATE VIEW switchbackfn_leave_requests.bypassed AS
  SELECT m.relation
    FROM switchback_leave_requests.trigger_marks m
@@ -12527,6 +13796,48 @@ CREATE TABLE switchbackfn_leave_requests.held_back (
     added jsonb
 );
 
+CREATE TABLE switchbackmv_leave_requests.links (
+    link integer NOT NULL,
+    admitted_at bigint DEFAULT 0 NOT NULL,
+    readmit bigint DEFAULT 0 NOT NULL,
+    reconciling boolean DEFAULT false NOT NULL,
+    doubt boolean NOT NULL,
+    peer_sequences bigint[],
+    total_records bigint DEFAULT 0 NOT NULL,
+    round bigint DEFAULT 0 NOT NULL,
+    round_fingerprint text,
+    verified_round bigint DEFAULT 0 NOT NULL,
+    verdict_fingerprint text
+);
+
+CREATE TABLE switchbackmv_leave_requests.misfits (
+    link integer NOT NULL,
+    k1 bigint NOT NULL,
+    k2 bigint NOT NULL,
+    label text NOT NULL,
+    reason text NOT NULL,
+    detail text NOT NULL,
+    record text
+);
+
+CREATE VIEW switchbackfn_leave_requests.held_back_misfits AS
+ SELECT k.k1,
+    k.k2,
+    k.link,
+    k.readmit,
+    k.epoch,
+    k.counter,
+    k.record,
+    k.clash,
+    k.added
+   FROM (switchbackfn_leave_requests.held_back k
+     JOIN switchbackmv_leave_requests.links l USING (link))
+  WHERE (l.reconciling AND (EXISTS ( SELECT
+           FROM switchbackmv_leave_requests.misfits t
+          WHERE ((t.k1 = k.k1) AND (t.k2 = k.k2)))) AND (EXISTS ( SELECT
+           FROM switchback_leave_requests.versions t
+          WHERE ((t.k1 = k.k1) AND (t.k2 = k.k2) AND ((t.epoch = k.epoch) AND (t.counter = k.counter))))));
+
 CREATE VIEW switchbackfn_leave_requests.hidden_dependencies AS
  SELECT DISTINCT facts.purpose,
     ((facts.holder || ' '::text) || facts.name) AS dependency
@@ -12585,6 +13896,12 @@ CREATE TABLE switchbackfn_leave_requests.loads_presumed (
     presumed boolean NOT NULL
 );
 
+CREATE TABLE switchbackfn_leave_requests.loads_saved (
+    k1 bigint NOT NULL,
+    k2 bigint NOT NULL,
+    mark text NOT NULL
+);
+
 CREATE TABLE switchbackfn_leave_requests.loads_seen (
     link integer NOT NULL,
     epoch bigint NOT NULL,
@@ -12633,6 +13950,27 @@ CREATE SEQUENCE switchbackfn_leave_requests.password
     NO MAXVALUE
     CACHE 1;
 
+CREATE VIEW switchbackfn_leave_requests.present_tables AS
+ SELECT t.relation,
+    concat_ws(' '::text, 'old 0', c.attrelid, c.attnum) AS origin,
+    COALESCE((c.first_dropped - 1), (c.relnatts)::integer) AS proven_upto,
+    (c.first_dropped IS NOT NULL) AS has_dropped
+   FROM ( VALUES ('public.leave_requests'::text,ARRAY['employee_id'::text, 'id'::text],ARRAY['employee_id'::text, 'id'::text],ARRAY['employee_id'::text, 'id'::text, 'first_day'::text, 'days'::text, 'reason'::text, 'status'::text, 'note'::text, 'revision'::text],'t."employee_id" = k.k1 AND t."id" = k.k2'::text)) t(relation, column2, column3, column4, column5),
+    LATERAL ( SELECT c_1.oid AS attrelid,
+            NULL::text AS attnum,
+            c_1.relnatts,
+            ( SELECT min(pg_attribute.attnum) AS min
+                   FROM pg_attribute
+                  WHERE ((pg_attribute.attrelid = c_1.oid) AND pg_attribute.attisdropped)) AS first_dropped
+           FROM pg_class c_1
+          WHERE (c_1.oid = (to_regclass(t.relation))::oid)
+         OFFSET 0) c;
+
+CREATE VIEW switchbackfn_leave_requests.running AS
+ SELECT boot.token
+   FROM switchback_leave_requests.boot
+  WHERE ((boot.started_at = pg_postmaster_start_time()) AND switchback_leave_requests.is_at_home(boot.token));
+
 CREATE VIEW switchbackfn_leave_requests.valid_fences AS
  SELECT fences.slice,
     fences.link,
@@ -12646,20 +13984,6 @@ CREATE VIEW switchbackfn_leave_requests.valid_fences AS
    FROM switchbackmv_leave_requests.fences
   WHERE (fences.boot = ( SELECT running.token
            FROM switchbackfn_leave_requests.running));
-
-CREATE TABLE switchbackmv_leave_requests.links (
-    link integer NOT NULL,
-    admitted_at bigint DEFAULT 0 NOT NULL,
-    readmit bigint DEFAULT 0 NOT NULL,
-    reconciling boolean DEFAULT false NOT NULL,
-    doubt boolean NOT NULL,
-    peer_sequences bigint[],
-    total_records bigint DEFAULT 0 NOT NULL,
-    round bigint DEFAULT 0 NOT NULL,
-    round_fingerprint text,
-    verified_round bigint DEFAULT 0 NOT NULL,
-    verdict_fingerprint text
-);
 
 CREATE VIEW switchbackfn_leave_requests.readable_fences AS
  SELECT valid_fences.slice,
@@ -12716,6 +14040,14 @@ CREATE VIEW switchbackfn_leave_requests.respelled AS
    FROM (switchbackfn_leave_requests.spelled was
      JOIN switchbackfn_leave_requests.spellings() now(relation, name, type, type_name, default_value) USING (relation, name))
   WHERE ((((was.type)::oid IS DISTINCT FROM (now.type)::oid) OR (was.type_name IS DISTINCT FROM now.type_name)) OR (was.default_value IS DISTINCT FROM now.default_value));
+
+CREATE TABLE switchbackfn_leave_requests.seen_tables (
+    relation text NOT NULL,
+    origin text NOT NULL,
+    seen_at timestamp with time zone DEFAULT clock_timestamp() NOT NULL,
+    proven_upto integer NOT NULL,
+    has_dropped boolean NOT NULL
+);
 
 CREATE TABLE switchbackfn_leave_requests.steps (
     xid bigint NOT NULL,
@@ -12778,6 +14110,33 @@ CREATE VIEW switchbackfn_leave_requests.unjoined_keys AS
   WHERE (k.by_leaves AND (NOT (EXISTS ( SELECT
            FROM pg_constraint
           WHERE ((pg_constraint.conrelid = (to_regclass(k.holder))::oid) AND (pg_constraint.conname = k.name))))));
+
+CREATE VIEW switchbackfn_leave_requests.unusable_origins AS
+ WITH former AS (
+         SELECT s.relation,
+            s.origin,
+            now.has_dropped,
+            now.proven_upto,
+            now.origin AS present,
+            (EXISTS ( SELECT
+                   FROM switchbackfn_leave_requests.seen_tables later
+                  WHERE ((later.relation = s.relation) AND (later.seen_at > s.seen_at) AND (later.origin <> now.origin) AND later.has_dropped))) AS had_dropped
+           FROM (switchbackfn_leave_requests.seen_tables s
+             JOIN switchbackfn_leave_requests.present_tables now ON (((now.relation = s.relation) AND (now.origin <> s.origin))))
+        )
+ SELECT dropped_origins.concat_ws
+   FROM switchbackfn_leave_requests.dropped_origins
+UNION
+ SELECT ('unproven '::text || former.origin) AS concat_ws
+   FROM former
+  WHERE (former.has_dropped OR former.had_dropped)
+UNION
+ SELECT concat_ws(' '::text, 'proven', f.origin, pg_attribute.attname) AS concat_ws
+   FROM (former f
+     JOIN pg_attribute ON ((pg_attribute.attrelid = (to_regclass(f.relation))::oid)))
+  WHERE (f.has_dropped AND (NOT f.had_dropped) AND (pg_attribute.attnum > 0) AND (NOT pg_attribute.attisdropped) AND (pg_attribute.attnum <= GREATEST(f.proven_upto, ( SELECT seen_tables.proven_upto
+           FROM switchbackfn_leave_requests.seen_tables
+          WHERE ((seen_tables.relation = f.relation) AND (seen_tables.origin = f.present))))));
 
 CREATE VIEW switchbackfn_leave_requests."wait for contract of extract-leave, or see amend (old)" WITH (security_invoker='true') AS
  SELECT r.employee_id,
@@ -12864,6 +14223,20 @@ CREATE TABLE switchbackmv_leave_requests.displaced (
     repair bigint NOT NULL
 );
 
+CREATE TABLE switchbackmv_leave_requests.drawing (
+    only_row boolean DEFAULT true NOT NULL,
+    draws boolean,
+    passed_at bigint,
+    uncalled text[],
+    rested bigint[],
+    converted text[] DEFAULT '{}'::text[] NOT NULL,
+    round bigint,
+    low bigint[],
+    high bigint[],
+    granted_at timestamp with time zone,
+    CONSTRAINT drawing_only_row_check CHECK (only_row)
+);
+
 CREATE SEQUENCE switchbackmv_leave_requests.floor
     START WITH 1
     INCREMENT BY 1
@@ -12883,10 +14256,24 @@ CREATE SEQUENCE switchbackmv_leave_requests.gaps
     NO MAXVALUE
     CACHE 1;
 
+CREATE SEQUENCE switchbackmv_leave_requests.has_notified
+    START WITH 1
+    INCREMENT BY 1
+    NO MINVALUE
+    NO MAXVALUE
+    CACHE 1;
+
 CREATE TABLE switchbackmv_leave_requests.heard (
     link integer NOT NULL,
     run text NOT NULL
 );
+
+CREATE SEQUENCE switchbackmv_leave_requests.held_up
+    START WITH 1
+    INCREMENT BY 1
+    NO MINVALUE
+    NO MAXVALUE
+    CACHE 1;
 
 CREATE TABLE switchbackmv_leave_requests.horizons (
     slice integer NOT NULL,
@@ -12900,6 +14287,23 @@ CREATE TABLE switchbackmv_leave_requests.journal (
     keys text NOT NULL
 );
 
+CREATE SEQUENCE switchbackmv_leave_requests.listeners_told
+    START WITH -2147483648
+    INCREMENT BY 1
+    MINVALUE -2147483648
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE TABLE switchbackmv_leave_requests.loans (
+    name text NOT NULL,
+    lent_at bigint NOT NULL,
+    place bigint NOT NULL,
+    called boolean NOT NULL,
+    high bigint NOT NULL,
+    returned_at bigint,
+    boot text
+);
+
 CREATE TABLE switchbackmv_leave_requests.marks (
     link integer NOT NULL,
     readmit bigint NOT NULL,
@@ -12908,16 +14312,6 @@ CREATE TABLE switchbackmv_leave_requests.marks (
     whole_after bigint DEFAULT 0 NOT NULL
 )
 WITH (fillfactor='50');
-
-CREATE TABLE switchbackmv_leave_requests.misfits (
-    link integer NOT NULL,
-    k1 bigint NOT NULL,
-    k2 bigint NOT NULL,
-    label text NOT NULL,
-    reason text NOT NULL,
-    detail text NOT NULL,
-    record text
-);
 
 CREATE TABLE switchbackmv_leave_requests.move (
     only_row boolean DEFAULT true NOT NULL,
@@ -12972,6 +14366,19 @@ CREATE TABLE switchbackmv_leave_requests.port_writers (
     serializable boolean NOT NULL
 );
 
+CREATE SEQUENCE switchbackmv_leave_requests.put_back_at
+    START WITH 0
+    INCREMENT BY 1
+    MINVALUE 0
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE TABLE switchbackmv_leave_requests.raised_blocks (
+    name text NOT NULL,
+    start bigint NOT NULL,
+    own_max bigint NOT NULL
+);
+
 CREATE TABLE switchbackmv_leave_requests.ranges (
     link integer NOT NULL,
     id integer NOT NULL,
@@ -13011,6 +14418,13 @@ CREATE TABLE switchbackmv_leave_requests.riders (
     taken_at xid8 NOT NULL,
     parcels text NOT NULL
 );
+
+CREATE SEQUENCE switchbackmv_leave_requests.round
+    START WITH 0
+    INCREMENT BY 1
+    MINVALUE 0
+    NO MAXVALUE
+    CACHE 1;
 
 CREATE UNLOGGED TABLE switchbackmv_leave_requests.writers (
     who text NOT NULL,
@@ -13082,6 +14496,9 @@ ALTER TABLE ONLY switchback_leave_requests.told_types
 ALTER TABLE ONLY switchback_leave_requests.trigger_marks
     ADD CONSTRAINT trigger_marks_pkey PRIMARY KEY (relation);
 
+ALTER TABLE ONLY switchback_leave_requests.type_numbers
+    ADD CONSTRAINT type_numbers_pkey PRIMARY KEY (origin);
+
 ALTER TABLE ONLY switchback_leave_requests.unconfirmed
     ADD CONSTRAINT unconfirmed_pkey PRIMARY KEY (id);
 
@@ -13118,6 +14535,9 @@ ALTER TABLE ONLY switchbackfn_leave_requests.loads_carried
 ALTER TABLE ONLY switchbackfn_leave_requests.loads_presumed
     ADD CONSTRAINT loads_presumed_pkey PRIMARY KEY (presumed);
 
+ALTER TABLE ONLY switchbackfn_leave_requests.loads_saved
+    ADD CONSTRAINT loads_saved_pkey PRIMARY KEY (k1, k2);
+
 ALTER TABLE ONLY switchbackfn_leave_requests.loads_seen
     ADD CONSTRAINT loads_seen_pkey PRIMARY KEY (link);
 
@@ -13126,6 +14546,9 @@ ALTER TABLE ONLY switchbackfn_leave_requests.paid
 
 ALTER TABLE ONLY switchbackfn_leave_requests.seen_origins
     ADD CONSTRAINT seen_origins_pkey PRIMARY KEY (relation, name, origin);
+
+ALTER TABLE ONLY switchbackfn_leave_requests.seen_tables
+    ADD CONSTRAINT seen_tables_pkey PRIMARY KEY (relation, origin);
 
 ALTER TABLE ONLY switchbackfn_leave_requests.spelled
     ADD CONSTRAINT spelled_pkey PRIMARY KEY (relation, name);
@@ -13162,6 +14585,9 @@ ALTER TABLE ONLY switchbackmv_leave_requests.differences
 
 ALTER TABLE ONLY switchbackmv_leave_requests.displaced
     ADD CONSTRAINT displaced_pkey PRIMARY KEY (link, repair);
+
+ALTER TABLE ONLY switchbackmv_leave_requests.drawing
+    ADD CONSTRAINT drawing_pkey PRIMARY KEY (only_row);
 
 ALTER TABLE ONLY switchbackmv_leave_requests.dropped
     ADD CONSTRAINT dropped_pkey PRIMARY KEY (origin);
@@ -13254,9 +14680,13 @@ GRANT USAGE ON SCHEMA switchbacksql_leave_requests TO PUBLIC;
 
 REVOKE ALL ON FUNCTION switchback_leave_requests.leave_home() FROM PUBLIC;
 
+REVOKE ALL ON FUNCTION switchbackfn_leave_requests.never_called() FROM PUBLIC;
+
 REVOKE ALL ON FUNCTION switchbackfn_leave_requests.post_late() FROM PUBLIC;
 
 REVOKE ALL ON FUNCTION switchbackfn_leave_requests.refuse_keyless() FROM PUBLIC;
+
+REVOKE ALL ON FUNCTION switchbackfn_leave_requests.refuse_textless() FROM PUBLIC;
 
 REVOKE ALL ON FUNCTION switchbackfn_leave_requests.row_written_0() FROM PUBLIC;
 

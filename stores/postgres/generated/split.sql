@@ -13,11 +13,11 @@ CREATE SCHEMA switchback_employees;
 
 CREATE SCHEMA switchbackex_employees;
 
-COMMENT ON SCHEMA switchbackex_employees IS '{"format":6,"amendment":0,"rules_owed":false,"values_owed":false,"of_earlier_release":false}';
+COMMENT ON SCHEMA switchbackex_employees IS '{"format":7,"amendment":0,"rules_owed":false,"values_owed":false,"of_earlier_release":false}';
 
 CREATE SCHEMA switchbackfn_employees;
 
-COMMENT ON SCHEMA switchbackfn_employees IS '{"format":6,"amendment":0,"rules_owed":false,"values_owed":false,"of_earlier_release":false}';
+COMMENT ON SCHEMA switchbackfn_employees IS '{"format":7,"amendment":0,"rules_owed":false,"values_owed":false,"of_earlier_release":false}';
 
 CREATE SCHEMA switchbackgate_employees_xxxxxxx;
 
@@ -104,9 +104,34 @@ CREATE TYPE switchbackfn_employees.shown AS (
 CREATE DOMAIN switchbacksql_employees.latch AS boolean
 	CONSTRAINT latch CHECK (true);
 
+CREATE FUNCTION switchback_employees.if_watched(_fences regclass, _armed_by text) RETURNS regclass
+    LANGUAGE plpgsql IMMUTABLE
+    AS $$
+BEGIN
+  RETURN CASE WHEN "switchback_employees".is_watched_now(_fences, _armed_by) THEN _fences END;
+END $$;
+
 CREATE FUNCTION switchback_employees.is_at_home(token text) RETURNS boolean
     LANGUAGE sql STABLE
-    AS $$SELECT '"switchback_employees".boot'::pg_catalog.regclass::pg_catalog.oid OPERATOR(pg_catalog.=) 16462::pg_catalog.oid AND token OPERATOR(pg_catalog.<>) '' AND pg_catalog.starts_with(pg_catalog.pg_relation_filepath('"switchback_employees".boot'), 'base/13573/')$$;
+    AS $$SELECT '"switchback_employees".boot'::pg_catalog.regclass::pg_catalog.oid OPERATOR(pg_catalog.=) 16462::pg_catalog.oid AND token OPERATOR(pg_catalog.<>) '' AND pg_catalog.starts_with(pg_catalog.pg_relation_filepath("switchback_employees".if_watched('"switchback_employees".fences', '736')), 'base/13573/') IS TRUE$$;
+
+CREATE FUNCTION switchback_employees.is_watched_now(_fences regclass, _armed_by text) RETURNS boolean
+    LANGUAGE plpgsql
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    AS $$
+DECLARE
+  _near bigint := pg_snapshot_xmax(pg_current_snapshot())::text;
+  _seen record;
+  _is_replaced boolean;
+BEGIN
+  SELECT xmin, xmax::text::bigint INTO _seen FROM pg_trigger WHERE (tgrelid, tgname) = (_fences, 'emptied');
+  IF current_setting('transaction_isolation') LIKE 'read%committed' OR NOT FOUND THEN
+    RETURN coalesce(_seen.xmin::text = _armed_by, current_setting('transaction_isolation') NOT LIKE 'read%committed');
+  END IF;
+  -- The id with its epoch.
+  _is_replaced := CASE WHEN _seen.xmax <> 0 THEN pg_xact_status((_near + (_seen.xmax - _near)::bit(32)::integer)::text::xid8) END = 'committed';
+  RETURN CASE WHEN _is_replaced THEN age(_armed_by::xid) < age(_seen.xmin) ELSE _seen.xmin::text = _armed_by END;
+END $$;
 
 CREATE FUNCTION switchback_employees.leave_home() RETURNS trigger
     LANGUAGE plpgsql SECURITY DEFINER
@@ -122,7 +147,8 @@ CREATE FUNCTION switchback_employees.require_shard(_number integer, _store text 
     AS $$
 BEGIN
   IF _number <> 0 OR _store <> 'main' THEN
-    RAISE SQLSTATE 'SB400' USING MESSAGE = 'this is the database of ' || 'main-0' || ', not of ' || _store || '-' || _number;
+    RAISE SQLSTATE 'SB400' USING MESSAGE = 'this is the database of ' || 'main-0' || ', not of ' || _store || '-' || _number,
+      HINT = 'Send each row to the shard that its placement names, and see that this connection leads there.';
   END IF;
   RETURN true;
 END $$;
@@ -145,6 +171,15 @@ CREATE FUNCTION switchbackfn_employees.amendment() RETURNS integer
     LANGUAGE sql STABLE
     AS $$SELECT 0$$;
 
+CREATE FUNCTION switchbackfn_employees.as_json_or_text(_record switchbackfn_employees.record) RETURNS json
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN to_json(_record);
+EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error OR internal_error OR internal_error OR feature_not_supported THEN
+  RETURN json_build_object('its text', _record::text);
+END $$;
+
 CREATE FUNCTION switchbackfn_employees.as_jsonb(_value anyelement) RETURNS jsonb
     LANGUAGE plpgsql STABLE
     AS $$
@@ -153,6 +188,15 @@ BEGIN
 EXCEPTION WHEN untranslatable_character OR invalid_text_representation THEN
   RETURN regexp_replace(replace(to_json(_value)::text, E'\\\\', E'\\u005c'),
                         E'\\\\u0000|\\\\ud[89ab]..(?!\\\\ud[c-f])|(?<!\\\\ud[89ab]..)\\\\ud[c-f]..', E'\\\\ufffd', 'gi');
+END $$;
+
+CREATE FUNCTION switchbackfn_employees.as_last_shown(_value anyelement) RETURNS jsonb
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN "switchbackfn_employees".as_jsonb(_value);
+EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error OR internal_error OR internal_error OR feature_not_supported THEN
+  RETURN NULL;
 END $$;
 
 CREATE FUNCTION switchbackfn_employees.as_one_statement(_parts text[]) RETURNS text
@@ -293,6 +337,8 @@ CREATE FUNCTION switchbackfn_employees.capture_mark(_table oid) RETURNS text
     LANGUAGE sql STABLE
     AS $$
   SELECT string_agg(concat_ws(' ', oid, xmin, tgenabled), ',' ORDER BY oid) FROM pg_trigger WHERE tgrelid = _table AND tgname LIKE '%switchback\_%'
+    -- A landing makes that one, and drops it again before it commits.
+    AND tgname <> 'switchback_lent'
 $$;
 
 CREATE FUNCTION switchbackfn_employees.catalog_mark(_objects oid[], _words name[]) RETURNS text
@@ -546,7 +592,7 @@ SELECT q."employee_id"::bigint AS "employee_id", q."period"::text AS "period", q
 SELECT r.id AS employee_id, p.* FROM record r, jsonb_to_recordset(r.pay_history) p(period text, gross numeric)
 ) q;
     _ignored := set_config('switchback.storing', '', true);
-  EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error THEN
+  EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error OR internal_error THEN
     PERFORM "switchbackfn_employees".mirror_forward(_claimed, _records);
   END;
 
@@ -674,7 +720,7 @@ BEGIN
     PERFORM "switchbackfn_employees".require_round_trip(ARRAY[k], _records);
   END IF;
   RETURN _kind;
-EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error THEN
+EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error OR internal_error THEN
   RETURN 'unfit';
 END $$;
 
@@ -980,7 +1026,7 @@ BEGIN
   EXECUTE format('SET CONSTRAINTS %s IMMEDIATE', _constraints);
 EXCEPTION WHEN OTHERS THEN
   GET STACKED DIAGNOSTICS _context = PG_EXCEPTION_CONTEXT;
-  IF SQLSTATE ~ '^(40|5|SB)' OR split_part(_context, 'SET CONSTRAINTS', 1) !~* '[[:<:]](insert|update|delete|merge)[[:>:]]' THEN
+  IF SQLSTATE ~ '^(40|5|SB)' OR split_part(_context, 'SET CONSTRAINTS', 1) NOT LIKE concat('%', chr(10), '%', chr(10), '%') THEN
     RAISE;
   END IF;
   _names := ARRAY(SELECT name[1] FROM regexp_matches("switchbackfn_employees".deferred_triggers(), '(?:"[^"]*"|[^,"])+', 'g') name);
@@ -1009,12 +1055,12 @@ SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, 
 ) q WHERE q."id" = k.k1)::text)) OVER so_far AS bytes
                          FROM unnest(_keys) k WINDOW so_far AS (ROWS UNBOUNDED PRECEDING)) running
           WHERE bytes > _bytes LIMIT 1);
-EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error THEN
+EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error OR internal_error THEN
   WHILE _bytes >= 0 AND _n < cardinality(_keys) LOOP
     _n := _n + 1;
     BEGIN
       _bytes := _bytes - octet_length("switchbackfn_employees".load_old(_keys[_n:_n])::text);
-    EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error THEN
+    EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error OR internal_error THEN
       NULL; -- What cannot be read is not sent.
     END;
   END LOOP;
@@ -1059,6 +1105,10 @@ BEGIN
       AND tginitdeferred AND tgconstrrelid <> 0 AND coalesce(pg_partition_root(tgconstrrelid), tgconstrrelid) <> ALL (_tables));
 END $$;
 
+CREATE FUNCTION switchbackfn_employees.has_lags() RETURNS boolean
+    LANGUAGE sql IMMUTABLE
+    RETURN false;
+
 CREATE FUNCTION switchbackfn_employees.has_only_altered(_links integer[]) RETURNS boolean
     LANGUAGE sql
     RETURN false;
@@ -1094,6 +1144,10 @@ BEGIN
 END $$;
 
 CREATE FUNCTION switchbackfn_employees.has_unsettled(_links integer[]) RETURNS boolean
+    LANGUAGE sql
+    RETURN false;
+
+CREATE FUNCTION switchbackfn_employees.has_untold_numbers() RETURNS boolean
     LANGUAGE sql
     RETURN false;
 
@@ -1294,7 +1348,7 @@ BEGIN
   END IF;
   RETURN ARRAY(SELECT unnest(_keys) EXCEPT SELECT key FROM "switchbackfn_employees".drift(_keys, _records)
                UNION SELECT key FROM (SELECT unnest(_keys) AS key, unnest(_records) AS record) o WHERE true AND (o.record)."id" IS NULL);
-EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error THEN
+EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error OR internal_error THEN
   RETURN NULL;
 END $$;
 
@@ -1424,15 +1478,26 @@ BEGIN
       _keys := ARRAY(SELECT ROW(k.*)::"switchbackfn_employees".key FROM unnest(_keys) k WHERE true);
     END IF;
     FOREACH _key IN ARRAY _keys LOOP
-      SELECT 1, 'FOUND', -- The epoch of the version v, as clients see it. The scan is planned away. What stays is that the plan depends on the tables.
+      BEGIN
+        SELECT 1, 'FOUND', -- The epoch of the version v, as clients see it. The scan is planned away. What stays is that the plan depends on the tables.
 greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)") THEN "switchbackfn_employees".least_epoch() END), coalesce(v.counter, 0), to_json(CASE WHEN (SELECT authority FROM "switchback_employees".fences WHERE slice = (k.k1 / 1 & 15)::integer) = 2 AND NOT "switchbackfn_employees".owes() AND NOT (SELECT "switchbackfn_employees".old_is_ahead()) THEN (SELECT ROW(q."id", q."name", q."pay_history")::"switchbackfn_employees".record FROM (
 SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (new)" WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees', 'public.pay_periods']::text[])
 ) q WHERE q."id" = k.k1) ELSE (SELECT ROW(q."id", q."name", q."pay_history")::"switchbackfn_employees".record FROM (
 SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (old)" WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])
 ) q WHERE q."id" = k.k1) END)::text, "switchbackfn_employees".parts_of(_key)
-      INTO _result
-      FROM (SELECT (_key).*) k LEFT JOIN LATERAL (SELECT epoch, counter FROM "switchback_employees".versions t WHERE t."k1" = k.k1 OFFSET 0) v ON true;
-      CONTINUE WHEN _result.record IS NULL;
+        INTO _result
+        FROM (SELECT (_key).*) k LEFT JOIN LATERAL (SELECT epoch, counter FROM "switchback_employees".versions t WHERE t."k1" = k.k1 OFFSET 0) v ON true;
+        CONTINUE WHEN _result.record IS NULL;
+      EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error OR internal_error OR internal_error OR feature_not_supported OR syntax_error THEN
+        IF left(SQLSTATE, 2) IN ('XX', '0A', '42') AND NOT -- Whether a value may have caused the error, though its class blames the query or the server. Errors.java says which.
+(SQLSTATE = ANY (ARRAY['42601', '42602', '42622', '0A000', 'XX000']::text[]) AND SQLERRM !~ '^(cache lookup failed|could not open|tuple concurrently|cached plan)') THEN
+          RAISE;
+        END IF;
+        SELECT 1, 'UNREADABLE', -- The epoch of the version v, as clients see it. The scan is planned away. What stays is that the plan depends on the tables.
+greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)") THEN "switchbackfn_employees".least_epoch() END), coalesce(v.counter, 0), '', "switchbackfn_employees".parts_of(_key)
+        INTO _result
+        FROM (SELECT (_key).*) k LEFT JOIN LATERAL (SELECT epoch, counter FROM "switchback_employees".versions t WHERE t."k1" = k.k1 OFFSET 0) v ON true;
+      END;
       -- The agent's reply escapes a record once more, which may double it. So a large one comes alone.
       EXIT WHEN _listed > 0 AND octet_length(_result.record) > _largest / 4;
       IF _largest IS NOT NULL AND getdatabaseencoding() <> 'UTF8' THEN
@@ -1773,15 +1838,21 @@ END $_$;
 CREATE FUNCTION switchbackfn_employees.make_home(_left text) RETURNS void
     LANGUAGE plpgsql
     SET search_path TO 'pg_catalog', 'pg_temp'
-    AS $_$
+    AS $$
 DECLARE
   _boot oid := ('"switchback_employees"' || '.boot')::regclass;
+  _fences oid := ('"switchback_employees"' || '.fences')::regclass;
 BEGIN
+  IF NOT EXISTS (SELECT FROM pg_trigger WHERE (tgrelid, tgname, tgenabled) = (_fences, 'emptied', 'A')) THEN
+    CREATE OR REPLACE TRIGGER emptied AFTER DELETE OR TRUNCATE ON "switchback_employees".fences EXECUTE FUNCTION "switchback_employees".leave_home();
+    ALTER TABLE "switchback_employees".fences ENABLE ALWAYS TRIGGER emptied;
+  END IF;
   EXECUTE format('CREATE OR REPLACE FUNCTION %s.is_at_home(token pg_catalog.text) RETURNS boolean LANGUAGE sql STABLE AS %L', '"switchback_employees"', format(
     'SELECT %L::pg_catalog.regclass::pg_catalog.oid OPERATOR(pg_catalog.=) %s::pg_catalog.oid AND token OPERATOR(pg_catalog.<>) %L'
-    ' AND pg_catalog.starts_with(pg_catalog.pg_relation_filepath(%1$L), %4$L)',
-    '"switchback_employees"' || '.boot', _boot, _left, rtrim(pg_relation_filepath(_boot), '0123456789')));
-END $_$;
+    ' AND pg_catalog.starts_with(pg_catalog.pg_relation_filepath(%s.if_watched(%L, %L)), %L) IS TRUE',
+    '"switchback_employees"' || '.boot', _boot, _left, '"switchback_employees"', '"switchback_employees"' || '.fences',
+    (SELECT xmin FROM pg_trigger WHERE (tgrelid, tgname) = (_fences, 'emptied')), rtrim(pg_relation_filepath(_fences), '0123456789')));
+END $$;
 
 CREATE FUNCTION switchbackfn_employees.mark_new_partitions() RETURNS void
     LANGUAGE plpgsql
@@ -1792,6 +1863,7 @@ BEGIN
   FROM "switchback_employees".trigger_marks JOIN pg_inherits ON pg_partition_root(inhrelid) = to_regclass(relation)
   JOIN pg_trigger g ON g.tgrelid = inhrelid AND g.tgname IN ('switchback_insert', 'switchback_update', 'switchback_delete') ORDER BY 1
   ON CONFLICT DO NOTHING;
+  PERFORM "switchbackfn_employees".watch_for_loads();
 END $$;
 
 CREATE FUNCTION switchbackfn_employees.may_be_ahead(_links integer[]) RETURNS boolean
@@ -1843,7 +1915,7 @@ BEGIN
   ELSE
     PERFORM "switchbackfn_employees".mirror_forward(_keys, "switchbackfn_employees".load_old(_keys));
   END IF;
-EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error THEN
+EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error OR internal_error THEN
   NULL; -- It stays as it was, and is reported as a difference.
 END $$;
 
@@ -1916,7 +1988,7 @@ BEGIN
     IF EXISTS (SELECT FROM unnest("switchbackfn_employees".notes_since(_earlier)) place WHERE (SELECT side FROM "switchbackfn_employees".notes WHERE ctid = place) NOT IN (_side, 'shared')) THEN
       RAISE check_violation;
     END IF;
-  EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error THEN
+  EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error OR internal_error THEN
     NULL;
   END;
 END $$;
@@ -1964,7 +2036,7 @@ BEGIN
   IF EXISTS (SELECT FROM "switchbackfn_employees".drift(_keys, _records)) THEN
     RAISE check_violation USING MESSAGE = 'its record would not give these rows back';
   END IF;
-EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error THEN
+EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error OR internal_error THEN
   GET STACKED DIAGNOSTICS _context = PG_EXCEPTION_CONTEXT;
   RAISE USING ERRCODE = SQLSTATE, CONSTRAINT = 'switchback_misfit',
     MESSAGE = format('switchback: the write does not fit the layout %s, which is kept until contract: %s', 'original',
@@ -2156,7 +2228,7 @@ NOT record_image_eq(ROW(w."gross"), ROW(h."gross"))) THEN
         RAISE check_violation;
       END IF;
       RETURN;
-    EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error THEN
+    EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error OR internal_error THEN
       NULL;
     END;
   END IF;
@@ -2180,7 +2252,7 @@ BEGIN
     DELETE FROM "switchback_employees".misfits
     WHERE ctid = ANY (ARRAY(SELECT (SELECT t.ctid FROM "switchback_employees".misfits t WHERE t."k1" = k.k1) FROM unnest(_keys) k));
   END IF;
-EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error THEN
+EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error OR internal_error THEN
   GET STACKED DIAGNOSTICS _context = PG_EXCEPTION_CONTEXT;
   IF _may_postpone AND current_query() IS NOT NULL AND SQLSTATE LIKE '23%' AND "switchbackfn_employees".deferrable_rules(ARRAY['public.employees']::text[]::regclass[]) IS NOT NULL THEN
     PERFORM "switchbackfn_employees".postpone(_keys);
@@ -2206,7 +2278,7 @@ CASE WHEN (-- Of the _context's line for the innermost function. The server's ot
 (split_part(substring(_context FROM '(?n)^(?:SQL function |.*PL/\w).*'), '(', 1) !~ '(?<![a-zA-Z0-9_])switchback(fn|old|new|ix|sql)?_[^.]*\.') AND split_part(_context, E'\n', 1) ~ '^(?=.*PL/pgSQL).*(RAISE|ASSERT)') THEN 'a trigger or function raised SQLSTATE ' || SQLSTATE
      WHEN SQLSTATE LIKE '23%' THEN SQLERRM
      WHEN SQLSTATE LIKE 'P0%' THEN 'a function of the mapping raised an error'
-     ELSE regexp_replace(regexp_replace(SQLERRM, '("|[^ -~]).*("|[^ -~])', '"..."'), ': [-0-9].*', ': ...') END, SQLERRM, to_json(_records[1])
+     ELSE regexp_replace(regexp_replace(SQLERRM, '("|[^ -~]).*("|[^ -~])', '"..."'), ': [-0-9].*', ': ...') END, SQLERRM, "switchbackfn_employees".as_json_or_text(_records[1])
     FROM unnest(_keys) k
     ON CONFLICT (k1) DO UPDATE SET reason = excluded.reason, detail = excluded.detail, record = excluded.record;
   END IF;
@@ -2460,7 +2532,7 @@ SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, 
         DELETE FROM "switchback_employees".misfits t WHERE t."k1" = k.k1;
       END IF;
       RETURN;
-    EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error THEN
+    EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error OR internal_error THEN
       NULL;
     END;
   END IF;
@@ -2839,6 +2911,7 @@ BEGIN
   IF NOT "switchback_employees".is_at_home('none') THEN
     PERFORM "switchbackfn_employees".make_home(coalesce(_left, ''));
   END IF;
+  PERFORM "switchbackfn_employees".watch_for_loads();
   PERFORM "switchbackfn_employees".turn_gate(true);
 END $$;
 
@@ -3195,7 +3268,7 @@ BEGIN
     _new := "switchbackfn_employees".load_new(ARRAY[k]);
     in_new := clock_timestamp() - _began;
     differs := NOT "switchbackfn_employees".same(_old[1], _new[1]);
-  EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error THEN
+  EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error OR internal_error THEN
     in_new := clock_timestamp() - _began;
     differs := true;
   END;
@@ -3765,7 +3838,7 @@ WHEN key = 'pay_history' THEN to_jsonb(_current."pay_history")
 SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (old)" WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])
 ) q WHERE q."id" = k.k1);
     END IF;
-    IF (_is_put OR _body -> 'pay_history' <> 'null') AND "switchbackfn_employees".as_jsonb(_held."pay_history")::text = (_body -> 'pay_history')::text AND _implied -> 'pay_history' IS NULL THEN
+    IF (_is_put OR _body -> 'pay_history' <> 'null') AND "switchbackfn_employees".as_last_shown(_held."pay_history")::text = (_body -> 'pay_history')::text AND _implied -> 'pay_history' IS NULL THEN
       _unchanged := _unchanged || 'pay_history'::text;
     END IF;
   END IF;
@@ -3936,8 +4009,8 @@ BEGIN
     IF NOT "switchbackfn_employees".same(_given[_i], _read[_i]) THEN
       RAISE check_violation USING CONSTRAINT = 'switchback_misfit', MESSAGE = format(
         'stored and read back, it differs in %s',
-        coalesce((SELECT string_agg(g.key, ', ') FROM json_each(to_json(_given[_i])) g JOIN json_each(to_json(_read[_i])) r USING (key)
-                  WHERE g.value::text <> r.value::text), 'whether it exists'));
+        coalesce((SELECT string_agg(g.key, ', ') FROM json_each("switchbackfn_employees".as_json_or_text(_given[_i])) g
+                  JOIN json_each("switchbackfn_employees".as_json_or_text(_read[_i])) r USING (key) WHERE g.value::text <> r.value::text), 'whether it exists'));
     END IF;
   END LOOP;
 END $$;
@@ -4174,6 +4247,7 @@ TG_NAME <> 'switchback_moved_stray_delete'
   _alone := concat(current_setting('switchback.under_way_490336133', true), current_setting('switchback.last_note_490336133', true)) = '';
 
   IF TG_OP = 'INSERT' THEN
+
     _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM (SELECT NEW.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1)::"switchbackfn_employees".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
 SELECT DISTINCT ON (k1) k1 FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM (SELECT NEW.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t WHERE (t."id") IS NOT NULL LIMIT 500)) written ORDER BY k1, age) k) END;
     IF _keys IS NULL THEN
@@ -4184,6 +4258,7 @@ SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_a
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500;
     END IF;
   ELSIF TG_OP = 'UPDATE' THEN
+
     _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM (SELECT OLD.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1)::"switchbackfn_employees".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
 SELECT DISTINCT ON (k1) k1 FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM (SELECT OLD.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t WHERE (t."id") IS NOT NULL LIMIT 500) UNION ALL (SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 1 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM (SELECT NEW.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t WHERE (t."id") IS NOT NULL LIMIT 500)) written ORDER BY k1, age) k) END;
     IF _keys IS NULL THEN
@@ -4194,6 +4269,7 @@ SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_a
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500;
     END IF;
   ELSE
+
     _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM (SELECT OLD.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1)::"switchbackfn_employees".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
 SELECT DISTINCT ON (k1) k1 FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM (SELECT OLD.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t WHERE (t."id") IS NOT NULL LIMIT 500)) written ORDER BY k1, age) k) END;
     IF _keys IS NULL THEN
@@ -4330,6 +4406,7 @@ TG_NAME <> 'switchback_moved_stray_delete'
   END IF;
 
   IF TG_OP = 'INSERT' THEN
+
     _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM (SELECT NEW.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1)::"switchbackfn_employees".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
 SELECT DISTINCT ON (k1) k1 FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM (SELECT NEW.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t WHERE true LIMIT 500)) written ORDER BY k1, age) k) END;
     IF _keys IS NULL THEN
@@ -4340,6 +4417,7 @@ SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_a
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500;
     END IF;
   ELSIF TG_OP = 'UPDATE' THEN
+
     _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM (SELECT OLD.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1)::"switchbackfn_employees".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
 SELECT DISTINCT ON (k1) k1 FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM (SELECT OLD.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t WHERE true LIMIT 500) UNION ALL (SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 1 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM (SELECT NEW.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t WHERE true LIMIT 500)) written ORDER BY k1, age) k) END;
     IF _keys IS NULL THEN
@@ -4350,6 +4428,7 @@ SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_a
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500;
     END IF;
   ELSE
+
     _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM (SELECT OLD.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1)::"switchbackfn_employees".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
 SELECT DISTINCT ON (k1) k1 FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM (SELECT OLD.*) r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t WHERE true LIMIT 500)) written ORDER BY k1, age) k) END;
     IF _keys IS NULL THEN
@@ -5316,7 +5395,7 @@ BEGIN
     
 
     );
-EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error THEN
+EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error OR internal_error THEN
   RETURN ARRAY(SELECT ROW(t."id")::"switchbackfn_employees".key FROM (-- One branch for each mix of finite and infinite bounds, because an OR would keep the index from being used.
 (SELECT t."id" FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."id") > (_after."k1") AND (t."id") <= (_upto."k1") )
 UNION ALL (SELECT t."id" FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."id") > (_after."k1") )
@@ -5712,6 +5791,9 @@ DECLARE
   _is_outer boolean;
 BEGIN
   PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.employees', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)"']::text[]) FROM (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" WHERE false) locked LIMIT 0;
+  IF "switchbackfn_employees".has_lags() THEN
+    PERFORM "switchbackfn_employees".require_vetted_triggers();
+  END IF;
   IF "switchbackfn_employees".is_bypassed() THEN
     _is_outer := pg_trigger_depth() = 1 OR concat(current_setting('switchback.under_way_490336133', true)) = '';
     IF _is_outer THEN
@@ -5742,6 +5824,9 @@ DECLARE
   _is_outer boolean;
 BEGIN
   PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.pay_periods', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"']::text[]) FROM (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" WHERE false) locked LIMIT 0;
+  IF "switchbackfn_employees".has_lags() THEN
+    PERFORM "switchbackfn_employees".require_vetted_triggers();
+  END IF;
   IF "switchbackfn_employees".is_bypassed() THEN
     _is_outer := pg_trigger_depth() = 1 OR concat(current_setting('switchback.under_way_490336133', true)) = '';
     IF _is_outer THEN
@@ -5780,6 +5865,9 @@ DECLARE
   _is_outer boolean;
 BEGIN
   PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.employees', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)"']::text[]) FROM (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" WHERE false) locked LIMIT 0;
+  IF "switchbackfn_employees".has_lags() THEN
+    PERFORM "switchbackfn_employees".require_vetted_triggers();
+  END IF;
   IF "switchbackfn_employees".is_bypassed() THEN
     _is_outer := pg_trigger_depth() = 1 OR concat(current_setting('switchback.under_way_490336133', true)) = '';
     IF _is_outer THEN
@@ -5810,6 +5898,9 @@ DECLARE
   _is_outer boolean;
 BEGIN
   PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.pay_periods', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"']::text[]) FROM (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" WHERE false) locked LIMIT 0;
+  IF "switchbackfn_employees".has_lags() THEN
+    PERFORM "switchbackfn_employees".require_vetted_triggers();
+  END IF;
   IF "switchbackfn_employees".is_bypassed() THEN
     _is_outer := pg_trigger_depth() = 1 OR concat(current_setting('switchback.under_way_490336133', true)) = '';
     IF _is_outer THEN
@@ -5840,6 +5931,9 @@ DECLARE
   _is_outer boolean;
 BEGIN
   PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.employees', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)"']::text[]) FROM (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" WHERE false) locked LIMIT 0;
+  IF "switchbackfn_employees".has_lags() THEN
+    PERFORM "switchbackfn_employees".require_vetted_triggers();
+  END IF;
   IF "switchbackfn_employees".is_bypassed() THEN
     _is_outer := pg_trigger_depth() = 1 OR concat(current_setting('switchback.under_way_490336133', true)) = '';
     IF _is_outer THEN
@@ -5870,6 +5964,9 @@ DECLARE
   _is_outer boolean;
 BEGIN
   PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.pay_periods', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"']::text[]) FROM (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" WHERE false) locked LIMIT 0;
+  IF "switchbackfn_employees".has_lags() THEN
+    PERFORM "switchbackfn_employees".require_vetted_triggers();
+  END IF;
   IF "switchbackfn_employees".is_bypassed() THEN
     _is_outer := pg_trigger_depth() = 1 OR concat(current_setting('switchback.under_way_490336133', true)) = '';
     IF _is_outer THEN
@@ -5896,6 +5993,10 @@ CREATE FUNCTION switchbackfn_employees.was_bypassed() RETURNS boolean
 BEGIN
   RETURN "switchbackfn_employees".bypass_now() IS NOT NULL;
 END $$;
+
+CREATE FUNCTION switchbackfn_employees.watch_for_loads() RETURNS void
+    LANGUAGE plpgsql
+    AS $$ BEGIN END $$;
 
 CREATE FUNCTION switchbackfn_employees.with_hstore_texts(_fields jsonb, _names text[]) RETURNS jsonb
     LANGUAGE plpgsql STABLE
@@ -6146,6 +6247,9 @@ SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, 
     _ignored := "switchbackfn_employees".require_shareable();
 
   END IF;
+  IF "switchbackfn_employees".has_lags() THEN
+    _ignored := "switchbackfn_employees".require_vetted_triggers();
+  END IF;
   IF -- The scans read nothing. They make the plan depend on the tables, and on partitions only if they are not planned away.
 ("switchbackfn_employees".was_bypassed() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"))) THEN
     _ignored := "switchbackfn_employees".end_vetting(_bypass::refcursor);
@@ -6257,7 +6361,7 @@ WHEN key = 'pay_history' THEN to_jsonb(_current."pay_history")
 SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (old)" WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])
 ) q WHERE q."id" = k.k1);
     END IF;
-    IF (_is_put OR _body -> 'pay_history' <> 'null') AND "switchbackfn_employees".as_jsonb(_held."pay_history")::text = (_body -> 'pay_history')::text AND _implied -> 'pay_history' IS NULL THEN
+    IF (_is_put OR _body -> 'pay_history' <> 'null') AND "switchbackfn_employees".as_last_shown(_held."pay_history")::text = (_body -> 'pay_history')::text AND _implied -> 'pay_history' IS NULL THEN
       _unchanged := _unchanged || 'pay_history'::text;
     END IF;
   END IF;
@@ -6386,6 +6490,9 @@ SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, 
     _after := ("switchbackfn_employees".load_mirrored(ARRAY[k], ARRAY[_after]))[1];
     SELECT epoch, counter INTO _answer.epoch, _answer.counter FROM "switchback_employees".versions t WHERE t."k1" = k.k1;
   END IF;
+  IF "switchbackfn_employees".has_lags() THEN
+    _ignored := "switchbackfn_employees".require_vetted_triggers();
+  END IF;
   IF -- The scans read nothing. They make the plan depend on the tables, and on partitions only if they are not planned away.
 ("switchbackfn_employees".was_bypassed() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"))) THEN
     _ignored := "switchbackfn_employees".end_vetting(_bypass::refcursor);
@@ -6482,6 +6589,7 @@ SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, 
     END;
   END IF;
   IF TG_OP = 'INSERT' THEN
+
     _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM new_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1)::"switchbackfn_employees".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
 SELECT DISTINCT ON (k1) k1 FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM new_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t WHERE (t."id") IS NOT NULL LIMIT 500)) written ORDER BY k1, age) k) END;
     IF _keys IS NULL THEN
@@ -6492,6 +6600,7 @@ SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_a
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500;
     END IF;
   ELSIF TG_OP = 'UPDATE' THEN
+
     _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1)::"switchbackfn_employees".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
 SELECT DISTINCT ON (k1) k1 FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t WHERE (t."id") IS NOT NULL LIMIT 500) UNION ALL (SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 1 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM new_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t WHERE (t."id") IS NOT NULL LIMIT 500)) written ORDER BY k1, age) k) END;
     IF _keys IS NULL THEN
@@ -6502,6 +6611,7 @@ SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_a
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500;
     END IF;
   ELSE
+
     _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1)::"switchbackfn_employees".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
 SELECT DISTINCT ON (k1) k1 FROM ((SELECT (ROW(t."id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "id", _1 AS "name", _2 AS "pay_history" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" IS NULL) t WHERE (t."id") IS NOT NULL LIMIT 500)) written ORDER BY k1, age) k) END;
     IF _keys IS NULL THEN
@@ -6635,6 +6745,7 @@ BEGIN
   END IF;
 
   IF TG_OP = 'INSERT' THEN
+
     _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM new_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1)::"switchbackfn_employees".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
 SELECT DISTINCT ON (k1) k1 FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM new_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t WHERE true LIMIT 500)) written ORDER BY k1, age) k) END;
     IF _keys IS NULL THEN
@@ -6645,6 +6756,7 @@ SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_a
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500;
     END IF;
   ELSIF TG_OP = 'UPDATE' THEN
+
     _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1)::"switchbackfn_employees".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
 SELECT DISTINCT ON (k1) k1 FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t WHERE true LIMIT 500) UNION ALL (SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 1 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM new_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t WHERE true LIMIT 500)) written ORDER BY k1, age) k) END;
     IF _keys IS NULL THEN
@@ -6655,6 +6767,7 @@ SELECT DISTINCT ON (k1) k1, pg_catalog.max(age) OVER (PARTITION BY k1) AS last_a
 GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500;
     END IF;
   ELSE
+
     _keys := CASE WHEN NOT EXISTS (SELECT FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t OFFSET 500) THEN ARRAY(SELECT ROW(k1)::"switchbackfn_employees".key FROM (-- Each key once, in the order in which writers take version rows, and spelled as it was before the statement.
 SELECT DISTINCT ON (k1) k1 FROM ((SELECT (ROW(t."employee_id")::"switchbackfn_employees".key).*, 0 AS age FROM (SELECT _0 AS "employee_id", _1 AS "period", _2 AS "gross" FROM old_rows r(_0, _1, _2) WHERE NULL::"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" IS NULL) t WHERE true LIMIT 500)) written ORDER BY k1, age) k) END;
     IF _keys IS NULL THEN
@@ -6821,20 +6934,27 @@ CREATE FUNCTION switchbacksql_employees.copies_read(datasets text[]) RETURNS tex
 DECLARE
   _dataset text;
   _function regproc;
-  _links jsonb;
-  _read jsonb := '{}';
+  _part text;
+  _said jsonb;
+  _read jsonb := '{"links": {}}';
 BEGIN
-  FOR _dataset IN SELECT unnest(datasets) UNION SELECT "switchbacksql_employees".neighbours() LOOP
-    _function := to_regproc(format('%I.links_read', 'switchbacksql_' || _dataset));
+  FOR _dataset, _function, _part IN
+    SELECT dataset, to_regproc(format('%I.%I', 'switchbacksql_' || dataset, name)), part
+    FROM (SELECT unnest(datasets) UNION SELECT "switchbacksql_employees".neighbours()) d(dataset),
+         (VALUES ('links_read', 'links'), ('mirror_read', 'mirrors'), ('require_admitted_if_read', NULL)) f(name, part)
+    WHERE part IS NOT NULL OR dataset = ANY (datasets)
+  LOOP
     CONTINUE WHEN _function IS NULL;
     BEGIN
-      EXECUTE format('SELECT %s()', _function) INTO _links;
-      _read := _read || jsonb_build_object(_dataset, _links);
+      EXECUTE format('SELECT to_jsonb(%s())', _function) INTO _said;
+      IF _part IS NOT NULL AND _said IS NOT NULL THEN
+        _read := _read || jsonb_build_object(_part, coalesce(_read -> _part, '{}') || jsonb_build_object(_dataset, _said));
+      END IF;
     EXCEPTION WHEN undefined_table OR undefined_function OR invalid_schema_name THEN
       NULL; -- That move's copy is being dropped.
     END;
   END LOOP;
-  RETURN jsonb_build_object('links', jsonb_strip_nulls(_read));
+  RETURN _read;
 END $$;
 
 CREATE FUNCTION switchbacksql_employees.doubt(transaction_id bigint) RETURNS void
@@ -6862,6 +6982,7 @@ BEGIN
   END IF;
   admission := "switchbackfn_employees".standing_for_port() || jsonb_build_object(
     'gate', _gate || '.gate', 'has_neighbours', EXISTS (SELECT FROM "switchbacksql_employees".neighbours()), 'keeps_new_tables', false,
+    'type_numbers', (SELECT md5(string_agg(digest, '' ORDER BY place, origin)) FROM "switchback_employees".type_numbers WHERE home = tableoid),
     'checks_every_commit', false OR current_setting('synchronous_standby_names') <> ''
                            OR current_setting('default_transaction_isolation') NOT LIKE 'read%committed');
   -- Names go as hex, since the session may have any encoding.
@@ -6886,6 +7007,22 @@ CREATE FUNCTION switchbacksql_employees.neighbours() RETURNS SETOF text
     AND nspowner = (SELECT nspowner FROM pg_namespace own WHERE own.oid = to_regnamespace('"switchbacksql_employees"') AND own.oid <> n.oid)
 $$;
 
+CREATE FUNCTION switchbacksql_employees.require_admitted_if_read() RETURNS void
+    LANGUAGE plpgsql SECURITY DEFINER
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    AS $$
+BEGIN
+  IF (CASE WHEN to_regnamespace('"switchbackmv_employees"') IS NULL THEN NOT EXISTS (SELECT FROM "switchback_employees".boot WHERE only_row AND admitted AND started_at OPERATOR(pg_catalog.=) pg_catalog.pg_postmaster_start_time() AND "switchback_employees".is_at_home(token)) END) THEN
+    PERFORM pg_stat_force_next_flush()
+    FROM "switchback_employees".state, unnest(tables) name, LATERAL (SELECT to_regclass(name) UNION SELECT relid FROM pg_partition_tree(to_regclass(name))) t(id)
+    WHERE pg_stat_get_xact_numscans(id) > 0 OR id IN (SELECT relation FROM pg_lock_status() WHERE pid::text IN (pg_backend_pid()::text, current_setting('switchback.sender', true)));
+    IF FOUND THEN
+      RAISE SQLSTATE 'SB421' USING
+        MESSAGE = format('switchback: the server has restarted, and %s, whose tables the transaction has used, waits for its readmit', 'employees');
+    END IF;
+  END IF;
+END $$;
+
 CREATE FUNCTION switchbacksql_employees.told_types(known text) RETURNS text
     LANGUAGE plpgsql SECURITY DEFINER
     SET search_path TO 'pg_catalog', 'pg_temp'
@@ -6909,6 +7046,15 @@ BEGIN
           FROM (SELECT program, type_name, number FROM "switchback_employees".told_types WHERE login = session_user) t);
 END $_$;
 
+CREATE FUNCTION switchbacksql_employees.type_numbers() RETURNS text
+    LANGUAGE plpgsql STABLE SECURITY DEFINER
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    AS $$
+BEGIN
+  RETURN (SELECT coalesce(jsonb_agg(jsonb_build_object('origin', origin, 'numbers', numbers) ORDER BY place, origin), '[]')
+          FROM "switchback_employees".type_numbers WHERE home = tableoid);
+END $$;
+
 CREATE FUNCTION switchbacksql_employees.unsettled(links integer[]) RETURNS boolean
     LANGUAGE plpgsql SECURITY DEFINER
     SET search_path TO 'pg_catalog', 'pg_temp'
@@ -6918,8 +7064,8 @@ CREATE FUNCTION switchbacksql_employees.unsettled(links integer[]) RETURNS boole
     AS $$
 BEGIN
   -- The flush keeps this transaction's scans from counting against the next one, in met_unsettled_table.
-  RETURN CASE WHEN current_setting('transaction_isolation') = 'serializable' OR "switchbackfn_employees".may_be_ahead(links)
-                   OR "switchbackfn_employees".has_unsettled(links) AND NOT "switchbackfn_employees".has_only_altered(links)
+  RETURN CASE WHEN "switchbackfn_employees".has_untold_numbers() OR current_setting('transaction_isolation') = 'serializable'
+                   OR "switchbackfn_employees".may_be_ahead(links) OR "switchbackfn_employees".has_unsettled(links) AND NOT "switchbackfn_employees".has_only_altered(links)
               THEN pg_stat_force_next_flush() IS NOT NULL ELSE false END;
 END $$;
 
@@ -7093,6 +7239,14 @@ CREATE TABLE switchback_employees.trigger_marks (
     relation text NOT NULL,
     mark text,
     bypassed boolean NOT NULL
+);
+
+CREATE TABLE switchback_employees.type_numbers (
+    origin jsonb NOT NULL,
+    place integer NOT NULL,
+    home oid NOT NULL,
+    numbers jsonb NOT NULL,
+    digest text NOT NULL
 );
 
 CREATE TABLE switchback_employees.unconfirmed (
@@ -7739,6 +7893,9 @@ ALTER TABLE ONLY switchback_employees.told_types
 
 ALTER TABLE ONLY switchback_employees.trigger_marks
     ADD CONSTRAINT trigger_marks_pkey PRIMARY KEY (relation);
+
+ALTER TABLE ONLY switchback_employees.type_numbers
+    ADD CONSTRAINT type_numbers_pkey PRIMARY KEY (origin);
 
 ALTER TABLE ONLY switchback_employees.unconfirmed
     ADD CONSTRAINT unconfirmed_pkey PRIMARY KEY (id);
