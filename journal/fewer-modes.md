@@ -21,10 +21,14 @@ already shuts the gates of cutover and contract, and the controllers detach once
 ## 0.4's outbox
 Up to 0.4 the new store committed first. Without `Takeover` those writes could be read under the new functions, and vanish at the detach a second later. So the upgrade of such a store ends its run, which closes it.
 We weighed carrying them over by a readmit. The old store takes records one by one there, so a transaction of which it refuses one record would be torn. None of them was acknowledged, so they stay behind whole, and the removal keeps their rows.
+It keeps every other row of those tables too, if the move was cut over. No release before 0.6 marked a load in the new store, so the upgrade presumes one, and the detach carries none.
+`TakeoverIT` counted 3 kept rows, and found 1,007 once [a load was kept whichever way a move goes on](bugs/load-into-a-closed-store.md). Sparing a load that is only presumed would drop the only copy of a real one,
+so the product stayed as it was. The test now compares each kept row's reason, key and pay.
 
 ## A merge's canary (A4)
 A session that names the new store sees all of its tables, and so its copies of the links that the old stores still serve. Hiding those rows would take row security on the user's tables. Asking every link to vouch fails, since they are not cut over.
 So a new shard gets all of its links together, whether or not the port has sessions: one may connect later. The price is that a merge into one shard, Quillmark's own case, has no canary. Our scenarios used exactly that, and three of them now go from two shards to two.
+That left them without two links on one new shard, so each has a shorter merge beside it, with no canary: 30 handoffs, four rungs, and restarts after cutover.
 
 ## A trigger of the new store alone (A30)
 Such a trigger was left unguarded on purpose, as the twin of a trigger that stays in the old store. But the old store repeats a transaction statement by statement, and a landing in the new store holds the latest versions of many.

@@ -53,6 +53,20 @@ class RollingRestartIT {
         }
     }
 
+    @Nested
+    class OfAMerge extends MoveScenario {
+        @Test
+        void afterCutover() {
+            startLoad();
+            startWithAuthority(Side.NEW);
+            restartEveryNode(this);
+            awaitRest();
+            run("rollback");
+            letWritesThrough();
+            expectPromisesKept(Layouts.BOTH);
+        }
+    }
+
     private static void restartEveryNode(QuillmarkScenario scenario) {
         for (String role : List.of("controller", "agent", "router")) {
             List<FleetProcess> nodes = Fleet.info(scenario.cluster.folder()).processes().stream()

@@ -1,12 +1,15 @@
 package dev.switchback.lab.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.fleet.FleetProcess;
 import dev.switchback.fleet.FleetSpec;
 import dev.switchback.lab.job.Operator;
 import dev.switchback.protocol.operator.MigrationStatus.Phase;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeAll;
@@ -16,7 +19,16 @@ import org.junit.jupiter.api.Test;
 class TakeoverIT extends MoveScenario {
     private static final Release UNDOING = new Release("5869502b");
 
-    private static final String KEPT = "SELECT reason FROM switchbackkept_%s.rows".formatted(DATASET);
+    private static final String KEPT = """
+            SELECT concat_ws(': ', reason, fields ->> 'id', (fields ->> 'pay_history')::jsonb -> 0 ->> 'gross')
+            FROM switchbackkept_%s.rows""".formatted(DATASET);
+
+    private static final String UNSETTLED = "its record had yet to reach the other store: %d: %d";
+
+    /** That release kept no marks of a load in a new store that served, so one is presumed, and every row is kept. */
+    private static final String PRESUMED_LOAD = """
+            SELECT concat_ws(': ', 'its table was written with our triggers off', id, pay_history -> 0 ->> 'gross')
+            FROM employees""";
 
     @BeforeAll
     static void buildThatRelease() throws IOException, InterruptedException {
@@ -62,6 +74,9 @@ class TakeoverIT extends MoveScenario {
         earlierWrapper.run(wrappedWrite(ANN, 99));
         earlierWrapper.run(wrappedWrite(ANN + 1, 2));
         earlierWrapper.run(wrappedWrite(ANN + 2, 2));
+        List<String> toKeep = new ArrayList<>(earlierWrapper.texts(PRESUMED_LOAD));
+        toKeep.addAll(List.of(
+                UNSETTLED.formatted(ANN, 99), UNSETTLED.formatted(ANN + 1, 2), UNSETTLED.formatted(ANN + 2, 2)));
 
         cluster.restartWhatIsDown();
         operator.use(Operator.Program.THIS_BUILD);
@@ -71,8 +86,13 @@ class TakeoverIT extends MoveScenario {
         start("--wait");
         expectPayInBothStores(ANN, "1");
         expectPayInBothStores(ANN + 1, "1");
+        expectPayInBothStores(ANN + 2, "1");
         expectPayInBothStores(ANN + 3, "3");
-        assertThat(session(Side.NEW).texts(KEPT)).hasSize(3);
+        assertThat(session(Side.NEW).texts(KEPT)).containsExactlyInAnyOrderElementsOf(toKeep);
+
+        run("cutover");
+        assertThatThrownBy(() -> earlierWrapper.run(wrappedWrite(ANN, 4))).hasMessageContaining("0A000");
+        expectPayInBothStores(ANN, "1");
     }
 
     private static String wrappedWrite(long id, int gross) {
