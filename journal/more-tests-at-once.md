@@ -34,4 +34,4 @@ None was timed by itself, since a run needs the whole machine for half an hour.
 ## Runs
 | Beside it | Load average | Result |
 |---|---|---|
-| Seven other builds and their fleets, on about 12 cores | 150 to 310 | Over 35 minutes. It found seven real faults of that day's changes, and one race in a test. |
+| Seven other builds and their fleets, on about 12 cores | 150 to 310 | 2,213 s, and it failed. The scenarios took 2,105 s and 449 minutes of processor time, with `RollingUpgradeIT`, `ReleasedFleetIT` and `SearchMoveIT` the longest. Of ten causes, seven lay in that day's changes, one was a race in a test, one was the rendered SQL, and one was another run on `ReleasedFleetIT`'s fixed ports. The race needed the load, and so did [a cutover that was refused](bugs/a-restarted-agent-got-a-cutover-refused.md). |
