@@ -4,6 +4,7 @@ import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.Route;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MirrorFacts;
 import dev.switchback.protocol.spec.Link;
@@ -36,10 +37,12 @@ record MemorySide(MemoryServer server, int shardIndex, int number, boolean isOld
         return new MemoryShard(server, shardIndex, committer);
     }
 
-    /** The simulated controllers forget nothing, so no link outlives its move for long. */
     @Override
     public Optional<Epoch> epochSinceTheEnd() {
-        return Optional.empty();
+        Disk disk = disk();
+        return disk.installed && disk.move == null && disk.split == null && disk.layout == layout.value()
+                ? disk.fences.stream().map(Route::epoch).reduce(Epoch::max)
+                : Optional.empty();
     }
 
     @Override
