@@ -60,7 +60,7 @@ RETURN _mode NOT IN ('AccessShareLock', 'RowExclusiveLock', 'SIReadLock');
 -- An update that changed no indexed column can have taken no unique value, and given up no key.
 CREATE FUNCTION ${code}.is_bystander(_lost_is_apart boolean) RETURNS boolean LANGUAGE plpgsql AS $switchback$
 DECLARE
-  _is_blind boolean := CASE WHEN current_setting(${held}, true) <> '' THEN NOT ${code}.runs_users_code() ELSE false END;
+  _is_blind boolean := CASE WHEN current_setting(${held}, true) <> '' THEN NOT ${runsUsersCode} ELSE false END;
 BEGIN
   RETURN (_is_blind OR _lost_is_apart) AND NOT EXISTS (
     SELECT FROM pg_locks l LEFT JOIN LATERAL (SELECT * FROM pg_class WHERE oid = l.relation OFFSET 0) c ON true

@@ -45,6 +45,8 @@ public final class CommitCode {
                 .with("slotsOfALink", Math.max(LEAST_SLOTS_OF_A_LINK, SLOTS_OF_A_LONE_LINK / links.size()))
                 .with("onlyLink", links.size() == 1 ? links.getFirst().toString() : "NULL")
                 .with("isOurAdvisoryLock", given.render("move/move_bystanders#is_our_advisory_lock"))
+                // A group has no routed writes, and so lacks the function that asks about them.
+                .with("runsUsersCode", blueprint.isOfAGroup() ? "true" : given.fill("${code}.runs_users_code()"))
                 .with("isApplications", given.render("move/move_bystanders#is_applications"))
                 .with(
                         "placementColumns",
