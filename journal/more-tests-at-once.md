@@ -12,7 +12,7 @@
 ## What was changed
 | Change | Why |
 |---|---|
-| Eight fleets and eight of the store's tests at once, in four lanes | The time is the scenarios' and the store's |
+| Six fleets and eight of the store's tests at once, in four lanes | The time is the scenarios' and the store's |
 | Fleets' folders in `/dev/shm` | Their syncs no longer wait for the store's tests. They peaked at about 5 GB. |
 | A larger share for each lane's session | Its clients serve many servers |
 | Long classes first, and the rest by their fleet's shape | No long case ends the run alone, and the pool has the right fleet |
@@ -22,6 +22,8 @@
 None was timed by itself, since a run needs the whole machine for half an hour.
 
 ## What failed
+- **Eight fleets.** They fill the machine by themselves, at a load of 105 to 145. Where the scenarios change to another shape, all eight start afresh within a minute. Ten seconds after one such start, `AmendIT`'s writes
+  got 504 together after 1 s, as when a router gives a silent agent up. By its timing that cold agent was starved; a small build was running beside it too. We went back to six, and loosened no limit. So the aim of 22 minutes is missed, and needs less processor time for each fleet.
 - **The least share for the linter, the simulator and the models,** so that they would fill the gaps. On a full machine there are none, and the linter had not ended after 12 minutes. All lanes now have the same.
 - `time (suite) >log` put the times in the log, since Bash prints them inside a subshell's redirection.
 
@@ -32,6 +34,6 @@ None was timed by itself, since a run needs the whole machine for half an hour.
 - **The store's databases in memory.** With the fleets and the models that needs about 95 GB. Dropping each database after its test would help, but forces a checkpoint and a barrier on a server that other tests hold up on purpose.
 
 ## Runs
-| Beside it | Load average | Result |
+| Beside eight fleets | Load average | Result |
 |---|---|---|
 | Seven other builds and their fleets, on about 12 cores | 150 to 310 | 2,213 s, and it failed. The scenarios took 2,105 s and 449 minutes of processor time, with `RollingUpgradeIT`, `ReleasedFleetIT` and `SearchMoveIT` the longest. Of ten causes, seven lay in that day's changes, one was a race in a test, one was the rendered SQL, and one was another run on `ReleasedFleetIT`'s fixed ports. The race needed the load, and so did [a cutover that was refused](bugs/a-restarted-agent-got-a-cutover-refused.md). |
