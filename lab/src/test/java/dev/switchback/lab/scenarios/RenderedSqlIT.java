@@ -71,6 +71,8 @@ class RenderedSqlIT extends Scenario {
                 // The gate's schema and its constraint have random names.
                 .replaceAll("CONSTRAINT \"[-\\p{XDigit}]{36}\"", "CONSTRAINT xxxxxxx")
                 .replaceAll("(switchbackgate_\\w+_)\\p{XDigit}{7}\\b", "$1xxxxxxx")
+                // The transaction that made a trigger, whose number depends on how many looks came first.
+                .replaceAll("(\\.if_watched\\('[^']+', )'\\d+'", "$1'xxx'")
                 .replaceAll("\n{3,}", "\n\n")
                 .strip()
                 .concat("\n");
