@@ -12,9 +12,7 @@
 ## What was changed
 | Change | Why |
 |---|---|
-| Six fleets and eight of the store's tests at once, in four lanes | The time is the scenarios' and the store's |
 | Fleets' folders in `/dev/shm` | Their syncs no longer wait for the store's tests. They peaked at about 5 GB. |
-| A larger share for each lane's session | Its clients serve many servers |
 | Long classes first, and the rest by their fleet's shape | No long case ends the run alone, and the pool has the right fleet |
 | At most four idle fleets | |
 | No `known-bugs` suite | Its scripts became tests, or went with their bugs |
@@ -23,8 +21,11 @@ None was timed by itself, since a run needs the whole machine for half an hour.
 
 ## What failed
 - **Eight fleets.** They fill the machine by themselves, at a load of 105 to 145. Where the scenarios change to another shape, all eight start afresh within a minute. Ten seconds after one such start, `AmendIT`'s writes
-  got 504 together after 1 s, as when a router gives a silent agent up. By its timing that cold agent was starved; a small build was running beside it too. We went back to six, and loosened no limit. So the aim of 22 minutes is missed, and needs less processor time for each fleet.
-- **The least share for the linter, the simulator and the models,** so that they would fill the gaps. On a full machine there are none, and the linter had not ended after 12 minutes. All lanes now have the same.
+  got 504 together after 1 s, as when a router gives a silent agent up. By its timing that cold agent was starved; a small build was running beside it too.
+- **Six fleets,** still with eight of the store's tests at once, four lanes, and three times the share for each lane's session. The load was still about 90, and a write of `SearchSuspensionIT` got 504 in the run in which its search server is killed.
+  That test had passed in both earlier runs. A starved node is the likely cause, but it was not traced. We went back to five fleets, six tests, three lanes and equal shares, and loosened no limit.
+  So the aim of 22 minutes is missed. A run takes 640 minutes of processor time, 384 of them in the scenarios and 179 in the store's tests, which is 20 minutes of a full machine. No schedule reaches the aim until that is cut.
+- **The least share for the linter, the simulator and the models,** so that they would fill the gaps. On a full machine there are none, and the linter had not ended after 12 minutes.
 - `time (suite) >log` put the times in the log, since Bash prints them inside a subshell's redirection.
 
 ## What was not done
@@ -37,3 +38,4 @@ None was timed by itself, since a run needs the whole machine for half an hour.
 | Beside eight fleets | Load average | Result |
 |---|---|---|
 | Seven other builds and their fleets, on about 12 cores | 150 to 310 | 2,213 s, and it failed. The scenarios took 2,105 s and 449 minutes of processor time, with `RollingUpgradeIT`, `ReleasedFleetIT` and `SearchMoveIT` the longest. Of ten causes, seven lay in that day's changes, one was a race in a test, one was the rendered SQL, and one was another run on `ReleasedFleetIT`'s fixed ports. The race needed the load, and so did [a cutover that was refused](bugs/a-restarted-agent-got-a-cutover-refused.md). |
+| Two small builds, and the demo at its end | 70 to 145 | 1,591 s, and it failed: `AmendIT` as above, a function that a group lacked, and a transaction's number in the rendered SQL. The scenarios took 1,456 s and the store's tests 1,544. |

@@ -11,7 +11,7 @@
   <description>Load generator, history checker, demo, benchmarks and the tests on a real fleet</description>
   <properties>
     <!-- A scenario keeps about two cores busy. The rest is for the other suites, and slack, without which starved nodes fail tests. -->
-    <fleets.per.core>0.19</fleets.per.core>
+    <fleets.per.core>0.16</fleets.per.core>
   </properties>
   <dependencies>
     <dependency>
