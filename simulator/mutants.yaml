@@ -105,13 +105,13 @@
   test: stores/postgres postgres/PlainRowsTest#verificationIsGivenNoRangeBeforeItsCopy
 - name: repair-readmit
   rule: A repair takes nothing from a store that has restarted under it
-  file: agent/move/ChunkDiff.java
+  file: agent/move/copy/ChunkDiff.java
   text: 'requireNoReadmit();'
   replacement: ''
   test: simulator FoundSchedulesTest#aRepairTakesNoDeleteFromAStoreThatHasLostItsCopy
 - name: settled-survey
   rule: The copy's last key rests only on settled deletes
-  file: agent/move/LinkMirror.java
+  file: agent/move/copy/LinkMirror.java
   text: 'ends.settle();'
   replacement: ''
   test: simulator FoundSchedulesTest#theCopyCoversALastRecordWhoseDeleteARestoreTakesBack
@@ -136,7 +136,7 @@
   sequences: true
 - name: horizon-passed-on
   rule: A restored store learns what the other has forgotten
-  file: agent/move/Reconciler.java
+  file: agent/move/recovery/Reconciler.java
   text: 'to.side().tombstones().takeHorizon(epoch, forgotten);'
   replacement: ''
   sequences: true
@@ -148,7 +148,7 @@
   model: {file: MemoryFences.java, text: 'new MemoryJournal(side).breakOff();', replacement: ''}
 - name: earlier-mark
   rule: Journals are read from the earlier of two marks
-  file: agent/move/Suspects.java
+  file: agent/move/recovery/Suspects.java
   text: 'Math.min(ofOld.inNew(), ofNew.inNew())'
   replacement: 'Math.max(ofOld.inNew(), ofNew.inNew())'
   sequences: true
@@ -166,12 +166,12 @@
   test: simulator FoundSchedulesTest#contractEndsThoughItsStepArrivesAfterAReadmitWasOrdered
 - name: settled-writes
   rule: A write is settled before it is acknowledged
-  file: agent/move/LinkConfirmer.java
+  file: agent/move/stream/LinkConfirmer.java
   text: '} else if (mirrored == null) {'
   replacement: '} else if (mirrored == null || pending.isWrite()) {'
 - name: settled-reads
   rule: A read returns only settled versions
-  file: agent/move/LinkConfirmer.java
+  file: agent/move/stream/LinkConfirmer.java
   text: 'mirrored.unsettled().contains(i)'
   replacement: 'false'
 - name: fresh-round
@@ -181,24 +181,24 @@
   replacement: 'void answerEarly(T result) { members.addAll(waiters);'
 - name: vouched-reads
   rule: The old store vouches for each read of the new one
-  file: agent/move/NewStoreConfirmer.java
+  file: agent/move/stream/NewStoreConfirmer.java
   text: 'answers.mirrored() == null || (pending'
   replacement: 'true || (pending'
   test: simulator FoundSchedulesTest#theNewStoreAnswersNothingThatTheOldOneDoesNotVouchFor
 - name: vouched-rejections
   rule: And for each rejection, which tells of what the new one holds
-  file: agent/move/NewStoreConfirmer.java
+  file: agent/move/stream/NewStoreConfirmer.java
   text: '? servingAlone().isEmpty()'
   replacement: '? false'
   test: simulator FoundSchedulesTest#theNewStoreAnswersNothingThatTheOldOneDoesNotVouchFor
 - name: restarted-write
   rule: A write is not acknowledged across its store's restart
-  file: agent/move/LinkConfirmer.java
+  file: agent/move/stream/LinkConfirmer.java
   text: 'hasRestarted(taken, first.epoch()) ? unknown'
   replacement: 'false ? unknown'
 - name: restarted-sql
   rule: SQL is not settled across its store's restart
-  file: agent/move/LinkConfirmer.java
+  file: agent/move/stream/LinkConfirmer.java
   text: 'epoch.isAfter(Epoch.NONE) && hasRestarted(taken, epoch)'
   replacement: 'false'
 - name: handoff-drain
@@ -214,12 +214,12 @@
   replacement: ''
 - name: catch-up-backlog
   rule: A catch-up sends what the new store missed
-  file: agent/move/CatchUp.java
+  file: agent/move/recovery/CatchUp.java
   text: 'reconciler.send(old);'
   replacement: ''
 - name: suspension-fenced
   rule: No write is acknowledged with one copy until the old store has recorded the suspension
-  file: agent/move/Courier.java
+  file: agent/move/stream/Courier.java
   text: 'latest.fence().getAsBoolean()'
   replacement: 'true'
 - name: own-tied
@@ -249,62 +249,62 @@
 # A commit after cutover
 - name: yes-first
   rule: The new store commits only what the old one has taken
-  file: agent/move/RoutedHolder.java
+  file: agent/move/stream/RoutedHolder.java
   text: 'switch (transaction.awaiting(() -> commit.land(transaction.sealed()))) {'
   replacement: 'transaction.commit(); switch (transaction.awaiting(() -> commit.land(transaction.sealed()))) {'
 - name: commit-before-ack
   rule: A write is acknowledged only once its commit has succeeded
-  file: agent/move/RoutedHolder.java
+  file: agent/move/stream/RoutedHolder.java
   text: 'throw unknown(ifItFails + e.getMessage());'
   replacement: ''
 - name: silence-is-no-refusal
   rule: A landing that gets no answer may have landed
-  file: agent/move/Commit.java
+  file: agent/move/stream/Commit.java
   text: 'e.kind() == StoreException.Kind.LOST ? decide(transaction.seal()) : refusal(e)'
   replacement: 'refusal(e)'
 - name: slot-left
   rule: A holder with no decision leaves its slot
-  file: agent/move/RoutedHolder.java
+  file: agent/move/stream/RoutedHolder.java
   text: 'transaction.leaveInDoubt();'
   replacement: 'transaction.rollBack();'
   test: agent RoutedHolderTest#withNoDecisionItLeavesTheSlotToTheResolver
 - name: roll-forward
   rule: A lost commit that has landed is rolled forward
-  file: agent/move/Resolver.java
+  file: agent/move/stream/Resolver.java
   text: 'if (landed) {'
   replacement: 'if (false) {'
 - name: gap-counted
   rule: The transactions that may have missed it then fail
-  file: agent/move/Resolver.java
+  file: agent/move/stream/Resolver.java
   text: 'release(lost, landed)'
   replacement: 'release(lost, false)'
   test: agent ResolverTest#aLostCommitIsRolledForwardBeforeItsSlotIsReleased
 - name: orphan-decided
   rule: A prepared orphan is committed only if it has landed
-  file: agent/move/Resolver.java
+  file: agent/move/stream/Resolver.java
   text: 'finish(each, hasLanded(each))'
   replacement: 'finish(each, true)'
 - name: drain-same-run
   rule: The empty slots of a restarted new store end no drain
-  file: agent/move/Resolver.java
+  file: agent/move/stream/Resolver.java
   text: 'now.epochs().isEmpty() || !now.admittedAt().equals(first.admittedAt())'
   replacement: 'false'
   test: agent ResolverTest#theEmptySlotsOfAnotherRunEndNoDrain
 - name: rollback-drain
   rule: A rollback opens the old store only once no commit is in doubt
-  file: agent/move/Resolver.java
+  file: agent/move/stream/Resolver.java
   text: 'awaited.contains(each.seal().transaction())'
   replacement: 'false'
   test: simulator FoundSchedulesTest#aRollbackFirstGivesTheNewStoreTheCommitThatItHasLost
 - name: mark-drain
   rule: No mark passes a sealed transaction
-  file: agent/move/LinkMarks.java
+  file: agent/move/stream/LinkMarks.java
   text: 'ends.resolver().drain(DRAIN_PATIENCE).isPresent()'
   replacement: 'true'
   test: simulator FoundSchedulesTest#noMarkPassesACommitThatARestartThenLoses
 - name: list-drain
   rule: A list waits until the new store has committed what it shows
-  file: agent/move/LinkConfirmer.java
+  file: agent/move/stream/LinkConfirmer.java
   text: 'if (ahead.isPresent()) {'
   replacement: 'if (false) {'
   test: simulator FoundSchedulesTest#aListShowsNoWriteBeforeAReadByKeyWould

@@ -2,10 +2,10 @@ package dev.switchback.agent;
 
 import dev.switchback.agent.index.IndexConfirmer;
 import dev.switchback.agent.index.ServedIndexes;
-import dev.switchback.agent.move.Ends;
-import dev.switchback.agent.move.LinkTraffic;
+import dev.switchback.agent.move.stream.Ends;
+import dev.switchback.agent.move.stream.LinkTraffic;
 import dev.switchback.agent.move.LinkWork;
-import dev.switchback.agent.move.Lookout;
+import dev.switchback.agent.move.stream.Lookout;
 import dev.switchback.agent.throttle.Governor;
 import dev.switchback.agent.throttle.Hops;
 import dev.switchback.agent.throttle.WriteLatency;

@@ -15,10 +15,11 @@ class PackagesTest {
     @ParameterizedTest
     @CsvSource({
         "dev.switchback.stores.postgres, sql jdbc catalog model codegen.blueprint codegen.record codegen.mirror"
-                + " codegen.capture codegen.drift codegen.serve codegen.move codegen shard move index plan",
+                + " codegen.capture codegen.drift codegen.serve codegen.move codegen shard move.stream"
+                + " move.copy move.schema move.recovery move index plan",
         "dev.switchback.core, state query gates decision cluster migration rules status",
         "dev.switchback.controller, raft decide observe api",
-        "dev.switchback.agent, throttle pass worker traffic move index"
+        "dev.switchback.agent, throttle pass worker traffic move.stream move.copy move.schema move.recovery move index"
     })
     void aPackageUsesOnlyThoseBeforeIt(String root, String names) {
         JavaClasses module = new ClassFileImporter().importPackages(root);
@@ -30,7 +31,7 @@ class PackagesTest {
             forbid(module, order.get(i - 1), order.subList(i, order.size()));
         }
         if (order.contains(root + ".index")) {
-            forbid(module, root + ".index", List.of(root + ".move"));
+            forbid(module, root + ".index", List.of(root + ".move.."));
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.switchback.agent.move;
 
+import dev.switchback.agent.move.stream.Ends;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.ShardOrders;

@@ -1,5 +1,16 @@
 package dev.switchback.agent.move;
 
+import dev.switchback.agent.move.recovery.Arbiter;
+import dev.switchback.agent.move.stream.LinkMarks;
+import dev.switchback.agent.move.stream.Ordered;
+import dev.switchback.agent.move.schema.ViewRefreshes;
+import dev.switchback.agent.move.stream.End;
+import dev.switchback.agent.move.recovery.LinkSweep;
+import dev.switchback.agent.move.stream.Ends;
+import dev.switchback.agent.move.schema.UncarriedRows;
+import dev.switchback.agent.move.recovery.Reconciler;
+import dev.switchback.agent.move.stream.LinkSequences;
+import dev.switchback.agent.move.copy.LoadCarrier;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.orders.DatasetOrders;
@@ -62,7 +73,7 @@ final class LinkSteps {
     }
 
     void run() throws InterruptedException {
-        MigrationOrders.Stage stage = LinkWork.stage(dataset);
+        MigrationOrders.Stage stage = Ordered.stage(dataset);
         if (stage == MigrationOrders.Stage.DETACHED) {
             detach();
             return;
@@ -152,7 +163,7 @@ final class LinkSteps {
 
     private void readmit(Standing before, Standing newBefore, boolean contracting) throws InterruptedException {
         Epoch epoch = orders.epoch();
-        Epoch detach = LinkWork.move(dataset).detachedAt();
+        Epoch detach = Ordered.move(dataset).detachedAt();
         if (detach == null && !before.suspended() && before.valid() && before.alone()) {
             // The new store has never been its mirror, so there is nothing to reconcile, and no need to close.
             beginReadmitOfNew(attempt);
@@ -192,7 +203,7 @@ final class LinkSteps {
             reconciler.dropAbandoned(detach);
             reconciler.settleUnfenced(orders.routes());
             new Arbiter(ends, epoch)
-                    .requireDisplacedAccepted(LinkWork.move(dataset).acceptedThrough());
+                    .requireDisplacedAccepted(Ordered.move(dataset).acceptedThrough());
             ends.drain(old);
             if (!contracting) {
                 reconciler.takeBackRiders(detach);
@@ -286,7 +297,7 @@ final class LinkSteps {
 
     private void detach() throws InterruptedException {
         Standing ofOld = old.installed(dataset, attempt);
-        boolean drainFirst = LinkWork.move(dataset).drainFirst();
+        boolean drainFirst = Ordered.move(dataset).drainFirst();
         if (drainFirst && ofOld.valid() && !ofOld.alone()) {
             new LoadCarrier(ends, dataset, attempt, false).carryIfAnsweredWithin(LAST_DRAIN);
         }

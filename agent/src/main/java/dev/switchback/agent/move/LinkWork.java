@@ -1,5 +1,22 @@
 package dev.switchback.agent.move;
 
+import dev.switchback.agent.move.recovery.CatchUp;
+import dev.switchback.agent.move.stream.LinkMarks;
+import dev.switchback.agent.move.recovery.OldServerReturn;
+import dev.switchback.agent.move.recovery.EndedLink;
+import dev.switchback.agent.move.schema.ViewRefreshes;
+import dev.switchback.agent.move.stream.End;
+import dev.switchback.agent.move.recovery.DetachedStore;
+import dev.switchback.agent.move.recovery.LinkSweep;
+import dev.switchback.agent.move.stream.Lookout;
+import dev.switchback.agent.move.stream.Ends;
+import dev.switchback.agent.move.schema.UncarriedRows;
+import dev.switchback.agent.move.copy.PlainChunks;
+import dev.switchback.agent.move.copy.LinkMirror;
+import dev.switchback.agent.move.stream.LinkSequences;
+import dev.switchback.agent.move.recovery.LinkVitals;
+import static dev.switchback.agent.move.stream.Ordered.stage;
+
 import dev.switchback.agent.traffic.OutboxDedupe;
 import dev.switchback.agent.worker.MisfitRetry;
 import dev.switchback.agent.worker.ShardOrLink;
@@ -101,14 +118,6 @@ public final class LinkWork implements ShardOrLink {
         this.detachedStore = new DetachedStore(
                 () -> ends.next().fences().read().map(Standing::highestEpoch).orElse(Epoch.NONE));
         this.detached = stage(orders) == MigrationOrders.Stage.DETACHED;
-    }
-
-    static MoveOrders move(DatasetOrders orders) {
-        return Objects.requireNonNull(Objects.requireNonNull(orders.migration()).move());
-    }
-
-    static MigrationOrders.Stage stage(DatasetOrders orders) {
-        return Objects.requireNonNull(orders.migration()).stage();
     }
 
     public Ends ends() {

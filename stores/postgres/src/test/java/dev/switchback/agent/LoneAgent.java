@@ -1,8 +1,8 @@
 package dev.switchback.agent;
 
-import dev.switchback.agent.move.Ends;
-import dev.switchback.agent.move.LinkSweep;
-import dev.switchback.agent.move.TombstoneBound;
+import dev.switchback.agent.move.stream.Ends;
+import dev.switchback.agent.move.recovery.LinkSweep;
+import dev.switchback.agent.move.recovery.TombstoneBound;
 import dev.switchback.agent.worker.Signal;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.DataRequest;

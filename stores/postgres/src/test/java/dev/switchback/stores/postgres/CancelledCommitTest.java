@@ -19,7 +19,7 @@ import dev.switchback.stores.postgres.jdbc.ChangePoller;
 import dev.switchback.stores.postgres.jdbc.Server;
 import dev.switchback.stores.postgres.jdbc.Subjects;
 import dev.switchback.stores.postgres.jdbc.Unconfirmed;
-import dev.switchback.stores.postgres.move.PostgresOutbox;
+import dev.switchback.stores.postgres.move.stream.PostgresOutbox;
 import dev.switchback.stores.postgres.move.PostgresSide;
 import dev.switchback.stores.postgres.shard.DatasetShard;
 import dev.switchback.stores.postgres.shard.PostgresShard;

@@ -1,5 +1,9 @@
 package dev.switchback.stores.postgres.move;
 
+import dev.switchback.stores.postgres.move.schema.NewTables;
+import dev.switchback.stores.postgres.move.schema.LateKeys;
+import dev.switchback.stores.postgres.move.schema.EarlierMove;
+import dev.switchback.stores.postgres.move.schema.PostgresMaterializedViews;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.orders.DatasetOrders;

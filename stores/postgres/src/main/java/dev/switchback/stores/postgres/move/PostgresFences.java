@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres.move;
 
+import dev.switchback.stores.postgres.move.schema.LateKeys;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.stores.api.Fences;
 import dev.switchback.stores.api.LockAttempt;

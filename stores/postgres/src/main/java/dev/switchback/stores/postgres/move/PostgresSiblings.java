@@ -1,5 +1,7 @@
 package dev.switchback.stores.postgres.move;
 
+import dev.switchback.stores.postgres.move.schema.WithdrawnTables;
+import dev.switchback.stores.postgres.move.stream.LinkCalls;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.spec.Amendment;
 import dev.switchback.stores.api.Parcel;

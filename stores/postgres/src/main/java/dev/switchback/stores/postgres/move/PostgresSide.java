@@ -1,5 +1,26 @@
 package dev.switchback.stores.postgres.move;
 
+import dev.switchback.stores.postgres.move.schema.WithdrawnTables;
+import dev.switchback.stores.postgres.move.copy.PostgresContents;
+import dev.switchback.stores.postgres.move.copy.PostgresRanges;
+import dev.switchback.stores.postgres.move.schema.OldReaders;
+import dev.switchback.stores.postgres.move.recovery.RemadeColumns;
+import dev.switchback.stores.postgres.move.stream.PostgresOutbox;
+import dev.switchback.stores.postgres.move.recovery.PostgresJournal;
+import dev.switchback.stores.postgres.move.copy.PostgresVersions;
+import dev.switchback.stores.postgres.move.stream.PostgresDecisions;
+import dev.switchback.stores.postgres.move.schema.JointInstall;
+import dev.switchback.stores.postgres.move.recovery.PostgresTombstones;
+import dev.switchback.stores.postgres.move.schema.LateKeys;
+import dev.switchback.stores.postgres.move.stream.DirectListeners;
+import dev.switchback.stores.postgres.move.copy.PostgresCopies;
+import dev.switchback.stores.postgres.move.schema.PostgresMaterializedViews;
+import dev.switchback.stores.postgres.move.copy.PostgresLoads;
+import dev.switchback.stores.postgres.move.stream.LinkCalls;
+import dev.switchback.stores.postgres.move.schema.RowIndexes;
+import dev.switchback.stores.postgres.move.stream.PostgresSeals;
+import dev.switchback.stores.postgres.move.schema.MoveInstaller;
+import dev.switchback.stores.postgres.move.stream.PostgresSequences;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.orders.DatasetOrders;

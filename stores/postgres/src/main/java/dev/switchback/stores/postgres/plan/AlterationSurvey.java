@@ -23,7 +23,7 @@ import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.model.Redefinition;
 import dev.switchback.stores.postgres.model.Replacement;
 import dev.switchback.stores.postgres.model.Widening;
-import dev.switchback.stores.postgres.move.BoundValues;
+import dev.switchback.stores.postgres.move.schema.BoundValues;
 import dev.switchback.stores.postgres.shard.CarriedRules;
 import dev.switchback.stores.postgres.shard.Redefiner;
 import dev.switchback.stores.postgres.sql.Names;

@@ -27,7 +27,7 @@ import dev.switchback.stores.postgres.model.SchemaExport;
 import dev.switchback.stores.postgres.model.SequenceBlock;
 import dev.switchback.stores.postgres.model.SequenceState;
 import dev.switchback.stores.postgres.model.TriggerGuard;
-import dev.switchback.stores.postgres.move.PlannedDefinitions;
+import dev.switchback.stores.postgres.move.schema.PlannedDefinitions;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Refusals;
 import dev.switchback.stores.postgres.sql.Remarks;

@@ -29,7 +29,7 @@ import dev.switchback.stores.postgres.model.MoveSchema;
 import dev.switchback.stores.postgres.model.PlannedFact;
 import dev.switchback.stores.postgres.model.SequenceBlock;
 import dev.switchback.stores.postgres.model.SequenceState;
-import dev.switchback.stores.postgres.move.PlannedDefinitions;
+import dev.switchback.stores.postgres.move.schema.PlannedDefinitions;
 import dev.switchback.stores.postgres.shard.DatasetCheck;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Refusals;

@@ -24,7 +24,7 @@ import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.model.SchemaExport;
 import dev.switchback.stores.postgres.model.SequenceState;
 import dev.switchback.stores.postgres.model.TriggerGuard;
-import dev.switchback.stores.postgres.move.BoundValues;
+import dev.switchback.stores.postgres.move.schema.BoundValues;
 import dev.switchback.stores.postgres.shard.PlanCheck;
 import dev.switchback.stores.postgres.shard.UniqueRule;
 import dev.switchback.stores.postgres.sql.Names;
