@@ -2,10 +2,10 @@ package dev.switchback.agent;
 
 import dev.switchback.agent.index.IndexConfirmer;
 import dev.switchback.agent.index.ServedIndexes;
-import dev.switchback.agent.move.stream.Ends;
-import dev.switchback.agent.move.stream.LinkTraffic;
 import dev.switchback.agent.move.LinkWork;
+import dev.switchback.agent.move.stream.LinkTraffic;
 import dev.switchback.agent.move.stream.Lookout;
+import dev.switchback.agent.move.stream.StorePair;
 import dev.switchback.agent.throttle.Governor;
 import dev.switchback.agent.throttle.Hops;
 import dev.switchback.agent.throttle.WriteLatency;
@@ -401,7 +401,7 @@ final class Shards implements AutoCloseable {
                     new WriteLatency(hops, governor),
                     new ShadowReads());
             if (held.shape().move() != null) {
-                Ends ends = Ends.open(driver, dataset, index, threads);
+                StorePair ends = StorePair.open(driver, dataset, index, threads);
                 return new Opened(
                         new LinkWork(
                                 dataset,

@@ -1,7 +1,7 @@
 package dev.switchback.agent;
 
-import dev.switchback.agent.move.stream.Ends;
 import dev.switchback.agent.move.recovery.LinkSweep;
+import dev.switchback.agent.move.stream.StorePair;
 import dev.switchback.agent.worker.Signal;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.DataRequest;
@@ -46,7 +46,7 @@ public final class SimulatedAgent implements Agent {
 
     @Override
     public void sweep(DatasetOrders orders, int link) {
-        Ends ends = Ends.open(driver, orders, link, Thread::startVirtualThread);
+        StorePair ends = StorePair.open(driver, orders, link, Thread::startVirtualThread);
         AtomicReference<Instant> now = new AtomicReference<>(Instant.EPOCH);
         LinkSweep sweep = new LinkSweep(ends, now::get);
         now.set(Instant.EPOCH.plus(LinkSweep.FIRST));

@@ -1,6 +1,6 @@
 package dev.switchback.agent.move;
 
-import dev.switchback.agent.move.stream.Ends;
+import dev.switchback.agent.move.stream.StorePair;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.ShardOrders;
@@ -20,7 +20,7 @@ import java.util.Optional;
  * Lets a link's new store go on alone. Before any link of an old shard does, that shard's tables lose their names, so that nobody can
  * dump stale rows. No record can land there afterwards, so one link takes the step for all of the shard's links that are being served.
  */
-record Contraction(Ends own, DatasetOrders dataset, LockAttempt attempt) {
+record Contraction(StorePair own, DatasetOrders dataset, LockAttempt attempt) {
 
     /** @param served false after a readmit, and where an agent has stopped half way */
     void run(boolean served) throws InterruptedException {
@@ -45,7 +45,7 @@ record Contraction(Ends own, DatasetOrders dataset, LockAttempt attempt) {
         if (!own.old().side().siblings().filter(Siblings::tablesHaveTheirNames).isPresent()) {
             return false;
         }
-        List<Ends> links = new ArrayList<>();
+        List<StorePair> links = new ArrayList<>();
         try {
             int perShard = dataset.slicing().linksPerShard();
             int first = own.link() / perShard * perShard;
@@ -62,25 +62,25 @@ record Contraction(Ends own, DatasetOrders dataset, LockAttempt attempt) {
             }
             // While both stores are still written.
             own.old().side().outlastReaders(attempt);
-            List<Ends> beingServed =
+            List<StorePair> beingServed =
                     links.stream().filter(link -> isServed(link, served)).toList();
             withdrawUnderHolds(beingServed);
             return beingServed.contains(own) && !ordersOf(own).readmit();
         } finally {
-            links.stream().filter(link -> link.link() != own.link()).forEach(Ends::retire);
+            links.stream().filter(link -> link.link() != own.link()).forEach(StorePair::retire);
         }
     }
 
-    private void withdrawUnderHolds(List<Ends> links) throws InterruptedException {
-        for (Ends link : links) {
+    private void withdrawUnderHolds(List<StorePair> links) throws InterruptedException {
+        for (StorePair link : links) {
             link.drain(link.next());
         }
-        Map<Ends, Fences.Hold> holds = new LinkedHashMap<>();
+        Map<StorePair, Fences.Hold> holds = new LinkedHashMap<>();
         try {
-            for (Ends link : links) {
+            for (StorePair link : links) {
                 holds.put(link, link.next().fences().hold(attempt));
             }
-            for (Map.Entry<Ends, Fences.Hold> held : holds.entrySet()) {
+            for (Map.Entry<StorePair, Fences.Hold> held : holds.entrySet()) {
                 // A lost commit gets the old store's word, and every later write meets its rules in the new store.
                 held.getKey().drain(held.getKey().next());
                 held.getValue().fences().takeOverRules(attempt);
@@ -96,7 +96,7 @@ record Contraction(Ends own, DatasetOrders dataset, LockAttempt attempt) {
         }
     }
 
-    private void goOnAlone(Ends link, Fences.Hold held) {
+    private void goOnAlone(StorePair link, Fences.Hold held) {
         ShardOrders orders = ordersOf(link);
         List<Epoch> everySlice = Collections.nCopies(orders.routes().size(), orders.epoch());
         // Once the old store has passed the epoch, it vouches for no read and serves no list.
@@ -106,7 +106,7 @@ record Contraction(Ends own, DatasetOrders dataset, LockAttempt attempt) {
     }
 
     /** A link that is closed must not stay so for another's new store, whose writes then fail until it is back. */
-    private boolean isServed(Ends link, boolean mayWait) {
+    private boolean isServed(StorePair link, boolean mayWait) {
         Optional<Standing> ofNew;
         try {
             ofNew = link.next().fences().read();
@@ -127,11 +127,11 @@ record Contraction(Ends own, DatasetOrders dataset, LockAttempt attempt) {
                         .isPresent();
     }
 
-    private static boolean isAlone(Ends link) {
+    private static boolean isAlone(StorePair link) {
         return link.next().fences().read().filter(Standing::alone).isPresent();
     }
 
-    private ShardOrders ordersOf(Ends link) {
+    private ShardOrders ordersOf(StorePair link) {
         return dataset.shards().get(link.link());
     }
 }

@@ -1,16 +1,16 @@
 package dev.switchback.agent.move;
 
+import dev.switchback.agent.move.copy.LoadCarrier;
 import dev.switchback.agent.move.recovery.Arbiter;
-import dev.switchback.agent.move.stream.LinkMarks;
-import dev.switchback.agent.move.stream.Ordered;
+import dev.switchback.agent.move.recovery.LinkSweep;
+import dev.switchback.agent.move.recovery.Reconciler;
+import dev.switchback.agent.move.schema.UncarriedRows;
 import dev.switchback.agent.move.schema.ViewRefreshes;
 import dev.switchback.agent.move.stream.End;
-import dev.switchback.agent.move.recovery.LinkSweep;
-import dev.switchback.agent.move.stream.Ends;
-import dev.switchback.agent.move.schema.UncarriedRows;
-import dev.switchback.agent.move.recovery.Reconciler;
+import dev.switchback.agent.move.stream.LinkMarks;
 import dev.switchback.agent.move.stream.LinkSequences;
-import dev.switchback.agent.move.copy.LoadCarrier;
+import dev.switchback.agent.move.stream.Ordered;
+import dev.switchback.agent.move.stream.StorePair;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.orders.DatasetOrders;
@@ -44,7 +44,7 @@ final class LinkSteps {
 
     private static final Duration LAST_DRAIN = Duration.ofSeconds(2);
 
-    private final Ends ends;
+    private final StorePair ends;
     private final End old;
     private final End next;
     private final DatasetOrders dataset;
@@ -55,7 +55,7 @@ final class LinkSteps {
     private final UncarriedRows uncarriedRows;
 
     LinkSteps(
-            Ends ends,
+            StorePair ends,
             DatasetOrders dataset,
             LockAttempt attempt,
             Runnable requireIndexesFollowed,

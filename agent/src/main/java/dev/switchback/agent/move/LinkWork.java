@@ -1,22 +1,22 @@
 package dev.switchback.agent.move;
 
-import dev.switchback.agent.move.recovery.CatchUp;
-import dev.switchback.agent.move.stream.LinkMarks;
-import dev.switchback.agent.move.recovery.OldServerReturn;
-import dev.switchback.agent.move.recovery.EndedLink;
-import dev.switchback.agent.move.schema.ViewRefreshes;
-import dev.switchback.agent.move.stream.End;
-import dev.switchback.agent.move.recovery.DetachedStore;
-import dev.switchback.agent.move.recovery.LinkSweep;
-import dev.switchback.agent.move.stream.Lookout;
-import dev.switchback.agent.move.stream.Ends;
-import dev.switchback.agent.move.schema.UncarriedRows;
-import dev.switchback.agent.move.copy.PlainChunks;
-import dev.switchback.agent.move.copy.LinkMirror;
-import dev.switchback.agent.move.stream.LinkSequences;
-import dev.switchback.agent.move.recovery.LinkVitals;
 import static dev.switchback.agent.move.stream.Ordered.stage;
 
+import dev.switchback.agent.move.copy.LinkMirror;
+import dev.switchback.agent.move.copy.PlainChunks;
+import dev.switchback.agent.move.recovery.CatchUp;
+import dev.switchback.agent.move.recovery.DetachedStore;
+import dev.switchback.agent.move.recovery.EndedLink;
+import dev.switchback.agent.move.recovery.LinkSweep;
+import dev.switchback.agent.move.recovery.LinkVitals;
+import dev.switchback.agent.move.recovery.OldServerReturn;
+import dev.switchback.agent.move.schema.UncarriedRows;
+import dev.switchback.agent.move.schema.ViewRefreshes;
+import dev.switchback.agent.move.stream.End;
+import dev.switchback.agent.move.stream.LinkMarks;
+import dev.switchback.agent.move.stream.LinkSequences;
+import dev.switchback.agent.move.stream.Lookout;
+import dev.switchback.agent.move.stream.StorePair;
 import dev.switchback.agent.traffic.OutboxDedupe;
 import dev.switchback.agent.worker.MisfitRetry;
 import dev.switchback.agent.worker.ShardOrLink;
@@ -29,7 +29,6 @@ import dev.switchback.protocol.orders.LinkMark;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.MirrorFacts;
 import dev.switchback.protocol.orders.MoveFacts;
-import dev.switchback.protocol.orders.MoveOrders;
 import dev.switchback.protocol.orders.ShardFacts;
 import dev.switchback.protocol.orders.ShardOrders;
 import dev.switchback.stores.api.Fences;
@@ -60,7 +59,7 @@ import org.jspecify.annotations.Nullable;
 public final class LinkWork implements ShardOrLink {
 
     private final String name;
-    private final Ends ends;
+    private final StorePair ends;
     private final Runnable requireIndexesFollowed;
     private final Supplier<List<Blocker>> obstaclesToIndexes;
     private final LinkMirror mirror;
@@ -87,7 +86,7 @@ public final class LinkWork implements ShardOrLink {
 
     public LinkWork(
             DatasetOrders orders,
-            Ends ends,
+            StorePair ends,
             IntFunction<Fences> oldFencesOfLink,
             IntFunction<Side> newSideOfLink,
             Lookout lookout,
@@ -120,7 +119,7 @@ public final class LinkWork implements ShardOrLink {
         this.detached = stage(orders) == MigrationOrders.Stage.DETACHED;
     }
 
-    public Ends ends() {
+    public StorePair ends() {
         return ends;
     }
 

@@ -1,8 +1,8 @@
 package dev.switchback.agent;
 
-import dev.switchback.agent.move.stream.Ends;
 import dev.switchback.agent.move.recovery.LinkSweep;
 import dev.switchback.agent.move.recovery.TombstoneBound;
+import dev.switchback.agent.move.stream.StorePair;
 import dev.switchback.agent.worker.Signal;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.DataRequest;
@@ -55,7 +55,7 @@ public final class LoneAgent implements AutoCloseable {
 
     /** One whole pass over the first link's tombstones, as an agent makes each day. False if it could not begin. */
     public static boolean sweep(StoreDriver driver, DatasetOrders orders) {
-        Ends ends = Ends.open(driver, orders, 0, Thread::startVirtualThread);
+        StorePair ends = StorePair.open(driver, orders, 0, Thread::startVirtualThread);
         AtomicReference<Instant> now = new AtomicReference<>(Instant.EPOCH);
         LinkSweep sweep = new LinkSweep(ends, now::get);
         now.set(Instant.EPOCH.plus(LinkSweep.FIRST));
@@ -69,7 +69,7 @@ public final class LoneAgent implements AutoCloseable {
 
     /** What an agent does in the first link's old store as a suspension passes its first minute. Says if it swept. */
     public static boolean outlastAMinute(StoreDriver driver, DatasetOrders orders) {
-        Ends ends = Ends.open(driver, orders, 0, Thread::startVirtualThread);
+        StorePair ends = StorePair.open(driver, orders, 0, Thread::startVirtualThread);
         AtomicReference<Instant> now = new AtomicReference<>(Instant.EPOCH);
         LinkSweep sweep = new LinkSweep(ends, now::get);
         boolean swept = false;

@@ -1,7 +1,7 @@
 package dev.switchback.agent.move.copy;
 
 import dev.switchback.agent.move.stream.End;
-import dev.switchback.agent.move.stream.Ends;
+import dev.switchback.agent.move.stream.StorePair;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Version;
 import dev.switchback.protocol.orders.MigrationOrders;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param readmit the new store's last one when the chunk's range was read
  * @param repair present if it is to mend what it finds
  */
-record ChunkDiff(Ends ends, Epoch readmit, MigrationOrders.@Nullable RepairSource repair) {
+record ChunkDiff(StorePair ends, Epoch readmit, MigrationOrders.@Nullable RepairSource repair) {
 
     private static final int RECORDS_AT_ONCE = 500;
 

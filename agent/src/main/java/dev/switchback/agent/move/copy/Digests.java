@@ -1,6 +1,6 @@
 package dev.switchback.agent.move.copy;
 
-import dev.switchback.agent.move.stream.Ends;
+import dev.switchback.agent.move.stream.StorePair;
 import dev.switchback.stores.api.Contents;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Narrows down where a link's stores may differ, without reading a record out of either. */
-public record Digests(Ends ends) {
+public record Digests(StorePair ends) {
     /** Whether the new store has the same as this chunk of the old one. */
     public boolean agreeOn(@Nullable List<String> from, Contents.Digest chunk) {
         Long mirrored = ends.next().contents().digest(from, chunk.ends(), 0).value();

@@ -1,7 +1,7 @@
 package dev.switchback.agent.move.copy;
 
 import dev.switchback.agent.move.stream.LinkMarks;
-import dev.switchback.agent.move.stream.Ends;
+import dev.switchback.agent.move.stream.StorePair;
 import dev.switchback.agent.pass.Pass;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
@@ -29,7 +29,7 @@ public final class LinkMirror implements Mirror {
     private static final Duration FIRST_POLL = Duration.ofMillis(20);
     private static final int POLLS = 10;
 
-    private final Ends ends;
+    private final StorePair ends;
     private final Contents old;
     private final Contents next;
     private final Ranges ranges;
@@ -40,7 +40,7 @@ public final class LinkMirror implements Mirror {
     private volatile long round;
     private volatile boolean goesPlain;
 
-    public LinkMirror(Ends ends, PlainChunks plain) {
+    public LinkMirror(StorePair ends, PlainChunks plain) {
         this.plain = plain;
         this.ends = ends;
         this.old = ends.old().contents();

@@ -1,6 +1,6 @@
 package dev.switchback.agent.move.copy;
 
-import dev.switchback.agent.move.stream.Ends;
+import dev.switchback.agent.move.stream.StorePair;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.stores.api.Loads;
@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  *
  * @param readmitWouldCarry whether the orders are those of a whole rollback
  */
-public record LoadCarrier(Ends ends, DatasetOrders orders, LockAttempt attempt, boolean readmitWouldCarry) {
+public record LoadCarrier(StorePair ends, DatasetOrders orders, LockAttempt attempt, boolean readmitWouldCarry) {
     /** For a step that goes on without a new store that is silent for so long. */
     public void carryIfAnsweredWithin(Duration limit) {
         if (CompletableFuture.supplyAsync(() -> serving().isPresent(), Thread::startVirtualThread)

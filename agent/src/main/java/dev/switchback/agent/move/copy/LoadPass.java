@@ -1,6 +1,6 @@
 package dev.switchback.agent.move.copy;
 
-import dev.switchback.agent.move.stream.Ends;
+import dev.switchback.agent.move.stream.StorePair;
 import dev.switchback.stores.api.Contents;
 import dev.switchback.stores.api.Loads;
 import dev.switchback.stores.api.StoreException;
@@ -18,7 +18,7 @@ final class LoadPass {
     /** Enough to single out a few records of a batch. Where most of them clash, halving would try each one for nothing. */
     private static final int CLASHES_OF_A_BATCH = 50;
 
-    private final Ends ends;
+    private final StorePair ends;
     private final ChunkDiff diff;
     private long left;
     private List<String> firstLeft = List.of();
@@ -28,7 +28,7 @@ final class LoadPass {
     private boolean partedOtherwise;
     private boolean refusedOtherwise;
 
-    LoadPass(Ends ends, ChunkDiff diff) {
+    LoadPass(StorePair ends, ChunkDiff diff) {
         this.ends = ends;
         this.diff = diff;
     }

@@ -1,7 +1,7 @@
 package dev.switchback.agent.move.copy;
 
-import dev.switchback.agent.move.stream.Ends;
 import dev.switchback.agent.move.copy.Companions.Companion;
+import dev.switchback.agent.move.stream.StorePair;
 import dev.switchback.agent.pass.Pass;
 import dev.switchback.stores.api.Contents.Digest;
 import dev.switchback.stores.api.PlainRows;
@@ -33,7 +33,7 @@ public final class PlainChunks {
     private final Companions copying;
     private final Companions verifying;
 
-    public PlainChunks(Ends ends, int linksPerShard, IntFunction<Side> newSideOf) {
+    public PlainChunks(StorePair ends, int linksPerShard, IntFunction<Side> newSideOf) {
         this.link = ends.link();
         int first = link - link % linksPerShard;
         List<Integer> links =

@@ -2,7 +2,7 @@ package dev.switchback.agent.move.recovery;
 
 import dev.switchback.agent.move.copy.Digests;
 import dev.switchback.agent.move.stream.End;
-import dev.switchback.agent.move.stream.Ends;
+import dev.switchback.agent.move.stream.StorePair;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.stores.api.ByteBudget;
 import dev.switchback.stores.api.Contents;
@@ -21,14 +21,14 @@ import org.jspecify.annotations.Nullable;
  * Decides on the records whose versions cannot say which store is right, while both are reconciling at one epoch. The store that
  * loses saves its rows, and the other one raises its version, so that the record then travels as any lost write does.
  */
-public record Arbiter(Ends ends, Epoch epoch) {
+public record Arbiter(StorePair ends, Epoch epoch) {
     private static final int CHUNK_RECORDS = 5_000;
     private static final int RECORDS_AT_ONCE = 500;
 
     /** An earlier disk stays closed until it has the amended definitions. It may have a partition that is gone, or lack a rule. */
     public void requireOneAmendment() {
         if (ends.old().amendment() != ends.next().amendment()) {
-            throw StoreException.notReady(Ends.BETWEEN_AMENDMENTS);
+            throw StoreException.notReady(StorePair.BETWEEN_AMENDMENTS);
         }
     }
 

@@ -1,8 +1,8 @@
 package dev.switchback.agent.move.recovery;
 
-import dev.switchback.agent.move.stream.Ordered;
 import dev.switchback.agent.move.stream.End;
-import dev.switchback.agent.move.stream.Ends;
+import dev.switchback.agent.move.stream.Ordered;
+import dev.switchback.agent.move.stream.StorePair;
 import dev.switchback.agent.traffic.ReattachBackoff;
 import dev.switchback.agent.worker.ShardOrLink;
 import dev.switchback.protocol.Epoch;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * be repeated at any point, and what it remembers only saves time.
  */
 public final class CatchUp {
-    private final Ends ends;
+    private final StorePair ends;
     private final End old;
     private final End next;
     private final ReattachBackoff reattachBackoff =
@@ -32,7 +32,7 @@ public final class CatchUp {
     private volatile Epoch readiedAt = Epoch.NONE;
     private volatile Epoch sentAt = Epoch.NONE;
 
-    public CatchUp(Ends ends) {
+    public CatchUp(StorePair ends) {
         this.ends = ends;
         this.old = ends.old();
         this.next = ends.next();

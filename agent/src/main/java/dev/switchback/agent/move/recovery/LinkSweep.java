@@ -1,7 +1,7 @@
 package dev.switchback.agent.move.recovery;
 
 import dev.switchback.agent.move.stream.End;
-import dev.switchback.agent.move.stream.Ends;
+import dev.switchback.agent.move.stream.StorePair;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Version;
 import dev.switchback.protocol.orders.ShardFacts;
@@ -30,14 +30,14 @@ public final class LinkSweep {
     /** A key that is written more often than this between two sweeps keeps its tombstone for longer. */
     private static final long FLOOR_STEP = 100;
 
-    private final Ends ends;
+    private final StorePair ends;
     private final InstantSource clock;
     private final Deque<End> unswept = new ArrayDeque<>();
     private final TombstoneBound bound;
     private List<String> after = List.of();
     private Instant due;
 
-    public LinkSweep(Ends ends, InstantSource clock) {
+    public LinkSweep(StorePair ends, InstantSource clock) {
         this.ends = ends;
         this.clock = clock;
         this.bound = new TombstoneBound(clock);
@@ -84,7 +84,7 @@ public final class LinkSweep {
     }
 
     /** At a readmit: gives a restored store its floor back, so that no later write has a counter that a horizon has passed. */
-    public static void levelFloors(Ends ends) {
+    public static void levelFloors(StorePair ends) {
         for (End end : ends.both()) {
             Tombstones own = end.side().tombstones();
             long floor = ends.other(end).side().tombstones().horizon().floor();

@@ -1,7 +1,7 @@
 package dev.switchback.agent.move.recovery;
 
 import dev.switchback.agent.move.stream.Courier;
-import dev.switchback.agent.move.stream.Ends;
+import dev.switchback.agent.move.stream.StorePair;
 import dev.switchback.agent.traffic.Outage;
 import dev.switchback.agent.traffic.Pinger;
 import dev.switchback.agent.traffic.Rounds;
@@ -19,7 +19,7 @@ public final class LinkVitals {
     private final SlowStoreLimit slowStoreLimit = new SlowStoreLimit(System::nanoTime);
     private final Vitals vitals;
 
-    public LinkVitals(Ends ends) {
+    public LinkVitals(StorePair ends) {
         this.courier = ends.courier();
         this.pinger = new Pinger(() -> ends.next().side().shard().ping(), Thread::startVirtualThread);
         this.looks = new Outage(ends.next().name());

@@ -1,7 +1,7 @@
 package dev.switchback.agent.move.recovery;
 
 import dev.switchback.agent.move.stream.Ordered;
-import dev.switchback.agent.move.stream.Ends;
+import dev.switchback.agent.move.stream.StorePair;
 import dev.switchback.agent.worker.ShardOrLink;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
@@ -13,12 +13,12 @@ public final class OldServerReturn {
     /** An emptied server has to wait for somebody to make its tables. */
     private static final Duration BETWEEN_TRIES = Duration.ofSeconds(1);
 
-    private final Ends ends;
+    private final StorePair ends;
     private volatile boolean emptied;
     private volatile boolean unfenced;
     private volatile long dueNanos = System.nanoTime();
 
-    public OldServerReturn(Ends ends) {
+    public OldServerReturn(StorePair ends) {
         this.ends = ends;
     }
 

@@ -1,7 +1,7 @@
 package dev.switchback.agent.move.recovery;
 
 import dev.switchback.agent.move.stream.End;
-import dev.switchback.agent.move.stream.Ends;
+import dev.switchback.agent.move.stream.StorePair;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.Version;
@@ -22,12 +22,12 @@ public final class Reconciler {
     /** A misfit takes long to reject, and in a catch-up the writers wait behind it. */
     private static final int MISFITS_AT_ONCE = 100;
 
-    private final Ends ends;
+    private final StorePair ends;
     private final Epoch epoch;
     private final Suspects suspects;
     private @Nullable StoreException notTakenBack;
 
-    public Reconciler(Ends ends, Epoch epoch) {
+    public Reconciler(StorePair ends, Epoch epoch) {
         this.ends = ends;
         this.epoch = epoch;
         ends.courier().landWholeDeposit();

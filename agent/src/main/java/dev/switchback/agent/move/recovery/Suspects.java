@@ -1,7 +1,7 @@
 package dev.switchback.agent.move.recovery;
 
 import dev.switchback.agent.move.stream.End;
-import dev.switchback.agent.move.stream.Ends;
+import dev.switchback.agent.move.stream.StorePair;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Version;
 import dev.switchback.protocol.spec.Slicing;
@@ -21,13 +21,13 @@ import org.jspecify.annotations.Nullable;
  * those are the ones that the journals name after it, and otherwise all.
  */
 final class Suspects {
-    private final Ends ends;
+    private final StorePair ends;
     private final Epoch epoch;
     private final Journal.Past ofOld;
     private final Journal.Past ofNew;
     private final Journal.@Nullable Mark common;
 
-    Suspects(Ends ends, Epoch epoch) {
+    Suspects(StorePair ends, Epoch epoch) {
         this.ends = ends;
         this.epoch = epoch;
         ofOld = ends.old().side().journal().past();

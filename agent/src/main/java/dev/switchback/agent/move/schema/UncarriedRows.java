@@ -1,6 +1,6 @@
 package dev.switchback.agent.move.schema;
 
-import dev.switchback.agent.move.stream.Ends;
+import dev.switchback.agent.move.stream.StorePair;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.stores.api.Standing;
 import dev.switchback.stores.api.StoreException;
@@ -12,12 +12,12 @@ import java.util.Map;
  * their rows back, so it stays closed without them.
  */
 public final class UncarriedRows {
-    private final Ends ends;
+    private final StorePair ends;
 
     /** These had one copy already, so they say nothing of a disk. */
     private volatile List<String> differedWhileServed = List.of();
 
-    public UncarriedRows(Ends ends) {
+    public UncarriedRows(StorePair ends) {
         this.ends = ends;
     }
 

@@ -1,7 +1,7 @@
 package dev.switchback.agent.move.schema;
 
 import dev.switchback.agent.move.stream.End;
-import dev.switchback.agent.move.stream.Ends;
+import dev.switchback.agent.move.stream.StorePair;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.stores.api.MaterializedViews;
@@ -23,13 +23,13 @@ public final class ViewRefreshes {
     private static final Logger LOG = LoggerFactory.getLogger(ViewRefreshes.class);
     private static final Duration BETWEEN = Duration.ofSeconds(1);
 
-    private final Ends ends;
+    private final StorePair ends;
     private @Nullable Thread running;
     private volatile long dueNanos = System.nanoTime();
     private volatile boolean recomputed;
     private volatile @Nullable Blocker failure;
 
-    public ViewRefreshes(Ends ends) {
+    public ViewRefreshes(StorePair ends) {
         this.ends = ends;
     }
 

@@ -42,7 +42,7 @@ public final class Courier {
     private final Rounds<Boolean> glances;
     private final Landed landed = new Landed();
     private final OutboxVacuum outboxVacuum;
-    private final Freight freight;
+    private final DepositBuilder depositBuilder;
     private final Express express;
     private final Runnable tellCeilings;
     private volatile boolean backlog;
@@ -66,7 +66,7 @@ public final class Courier {
         this.sender = sender;
         this.receiver = receiver;
         this.outboxVacuum = new OutboxVacuum(sender::compact);
-        this.freight = new Freight(sender, receiver, threads);
+        this.depositBuilder = new DepositBuilder(sender, receiver, threads);
         this.rounds = new Rounds<>(receiverName, threads, this::carry);
         this.glances = new Rounds<>(receiverName, threads, round -> round.answer(sender.holdsTransactions()));
     }
@@ -189,7 +189,7 @@ public final class Courier {
             if (hasMetBulk && !taken.alone()) {
                 // Its last records have gone as an ordinary parcel.
                 hasMetBulk = false;
-                freight.forgetFailure();
+                depositBuilder.forgetFailure();
                 landWholeDeposit();
             }
             takeDueNanos = System.nanoTime() + BETWEEN_TAKES.toNanos();
@@ -201,7 +201,7 @@ public final class Courier {
         hasMetBulk = true;
         Parcel part = round.deliver(this::landOrDeposit);
         if (part.size() > 0) {
-            freight.forgetFailure();
+            depositBuilder.forgetFailure();
             sender.clear(part);
             outboxVacuum.noteCleared(part.size());
         }
@@ -211,7 +211,7 @@ public final class Courier {
     private Parcel landOrDeposit() {
         Parcel part = receiver.landDeposited();
         if (part.size() == 0) {
-            freight.press();
+            depositBuilder.press();
         }
         return part;
     }

@@ -39,7 +39,7 @@ final class LinkConfirmer implements Confirmer {
     /** A failure that is over sooner, such as one broken connection, is no outage to a reader. */
     private static final Duration HICCUP = Duration.ofMillis(250);
 
-    private final Ends ends;
+    private final StorePair ends;
     private final Courier courier;
     private final boolean detached;
     private final boolean maySuspend;
@@ -47,7 +47,7 @@ final class LinkConfirmer implements Confirmer {
     /** The last epochs at which the old store was seen to have every slice. It keeps them until the epochs rise. */
     private volatile List<Epoch> allOpenAt = List.of();
 
-    LinkConfirmer(Ends ends, boolean detached, boolean maySuspend) {
+    LinkConfirmer(StorePair ends, boolean detached, boolean maySuspend) {
         this.maySuspend = maySuspend;
         this.ends = ends;
         this.courier = ends.courier();
@@ -146,7 +146,7 @@ final class LinkConfirmer implements Confirmer {
         try {
             return ofOld == ends.next().amendment()
                     ? Optional.empty()
-                    : Optional.of(DataReply.failed(503, "shard_not_ready", Ends.BETWEEN_AMENDMENTS));
+                    : Optional.of(DataReply.failed(503, "shard_not_ready", StorePair.BETWEEN_AMENDMENTS));
         } catch (StoreException e) {
             return Optional.of(mirrorUnavailable(e.about(ends.next().name()).getMessage()));
         }

@@ -15,12 +15,12 @@ public final class LinkMarks {
     private static final Duration DRAIN_PATIENCE = Duration.ofMillis(500);
     private static final long LEAST_KEPT = 100_000;
 
-    private final Ends ends;
+    private final StorePair ends;
     private volatile @Nullable LinkMark marked;
     private long dueNanos = System.nanoTime();
     private @Nullable Epoch restingAt;
 
-    public LinkMarks(Ends ends) {
+    public LinkMarks(StorePair ends) {
         this.ends = ends;
     }
 

@@ -9,11 +9,11 @@ import java.time.Duration;
 public final class LinkSequences {
     private static final Duration BETWEEN = Duration.ofSeconds(1);
 
-    private final Ends ends;
+    private final StorePair ends;
     private volatile boolean hasAny;
     private long dueNanos = System.nanoTime();
 
-    public LinkSequences(Ends ends) {
+    public LinkSequences(StorePair ends) {
         this.ends = ends;
     }
 

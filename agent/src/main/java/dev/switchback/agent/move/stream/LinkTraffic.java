@@ -27,14 +27,14 @@ import java.util.concurrent.CompletableFuture;
 /** A link's requests. Each store has lanes of its own, so that one which hangs holds up only its own slices. */
 public final class LinkTraffic implements Serving {
 
-    private final Ends ends;
+    private final StorePair ends;
 
     private final Admission admission;
     private final WriteLatency latency;
     private final LinkConfirmer ofOld;
     private final Map<LayoutId, Traffic> traffic = new HashMap<>();
 
-    public LinkTraffic(Ends ends, DatasetOrders orders, Traffic.Shared shared) {
+    public LinkTraffic(StorePair ends, DatasetOrders orders, Traffic.Shared shared) {
         this.ends = ends;
         boolean detached = Ordered.stage(orders) == MigrationOrders.Stage.DETACHED;
         this.admission = shared.admission();
@@ -53,7 +53,9 @@ public final class LinkTraffic implements Serving {
                             orders.slicing(),
                             ends.link(),
                             shared,
-                            end.equals(ends.old()) ? orders.slicing().linksPerShard() : Ends.linksPerNewShard(orders),
+                            end.equals(ends.old())
+                                    ? orders.slicing().linksPerShard()
+                                    : StorePair.linksPerNewShard(orders),
                             end.equals(ends.old()) ? () -> 0 : ends.distance()::furtherCalls));
         }
     }

@@ -21,7 +21,7 @@ import java.util.function.Supplier;
  * Holds back the new store's answers until the old one has vouched for it. Whatever the new store shows is in the old one, but the
  * old one may have gone on alone. A write that was applied needs no vouch, since its landing was one.
  */
-record NewStoreConfirmer(Ends ends, Slicing slicing) implements Confirmer {
+record NewStoreConfirmer(StorePair ends, Slicing slicing) implements Confirmer {
 
     @Override
     public Optional<DataReply> refusalOfWrites() {

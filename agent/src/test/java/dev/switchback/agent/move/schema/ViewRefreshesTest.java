@@ -1,14 +1,14 @@
 package dev.switchback.agent.move.schema;
 
-import dev.switchback.agent.move.stream.Distance;
-import dev.switchback.agent.move.stream.End;
-import dev.switchback.agent.move.stream.Courier;
-import dev.switchback.agent.move.stream.Ends;
-import dev.switchback.agent.move.stream.Resolver;
-import dev.switchback.agent.move.stream.Express;
 import static dev.switchback.agent.index.IndexOutageTest.fake;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.agent.move.stream.Courier;
+import dev.switchback.agent.move.stream.Distance;
+import dev.switchback.agent.move.stream.End;
+import dev.switchback.agent.move.stream.Express;
+import dev.switchback.agent.move.stream.Resolver;
+import dev.switchback.agent.move.stream.StorePair;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.stores.api.MaterializedViews;
@@ -36,8 +36,8 @@ class ViewRefreshesTest {
                 new Courier(outbox, outbox, "next", Thread.ofPlatform().daemon()::start, express, () -> {});
         Seals seals = fake(
                 Seals.class, Map.of("look", _ -> new Seals.InFlight(Epoch.NONE, List.of(Epoch.NONE), List.of(), 0)));
-        Ends ends =
-                new Ends(0, end("old", 1), end("next", 0), courier, null, new Resolver("old", null, seals), null, null);
+        StorePair ends = new StorePair(
+                0, end("old", 1), end("next", 0), courier, null, new Resolver("old", null, seals), null, null);
         ViewRefreshes refreshes = new ViewRefreshes(ends);
 
         try {

@@ -48,7 +48,7 @@ class LinkConfirmerTest {
                 Thread.ofPlatform().daemon()::start,
                 new Express(new Distance(1), Duration.ZERO, Runnable::run),
                 () -> {});
-        Ends ends = new Ends(
+        StorePair ends = new StorePair(
                 0, new End("main-0", LAYOUT, null, null, null, null, null), null, courier, null, null, null, null);
         try {
             return new LinkConfirmer(ends, false, false)

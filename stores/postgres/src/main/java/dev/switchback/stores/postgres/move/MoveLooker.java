@@ -1,9 +1,5 @@
 package dev.switchback.stores.postgres.move;
 
-import dev.switchback.stores.postgres.move.schema.NewTables;
-import dev.switchback.stores.postgres.move.schema.LateKeys;
-import dev.switchback.stores.postgres.move.schema.EarlierMove;
-import dev.switchback.stores.postgres.move.schema.PostgresMaterializedViews;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.orders.DatasetOrders;
@@ -30,6 +26,10 @@ import dev.switchback.stores.postgres.model.KeptAmendment;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.model.Moving;
 import dev.switchback.stores.postgres.model.StoredSchema;
+import dev.switchback.stores.postgres.move.schema.EarlierMove;
+import dev.switchback.stores.postgres.move.schema.LateKeys;
+import dev.switchback.stores.postgres.move.schema.NewTables;
+import dev.switchback.stores.postgres.move.schema.PostgresMaterializedViews;
 import dev.switchback.stores.postgres.shard.DatasetShard;
 import dev.switchback.stores.postgres.shard.EarlierRun;
 import dev.switchback.stores.postgres.shard.EndingKeys;

@@ -1,6 +1,5 @@
 package dev.switchback.stores.postgres.move;
 
-import dev.switchback.stores.postgres.move.schema.LateKeys;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.stores.api.Fences;
 import dev.switchback.stores.api.LockAttempt;
@@ -11,6 +10,7 @@ import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.CodeVersion;
 import dev.switchback.stores.postgres.model.Move;
+import dev.switchback.stores.postgres.move.schema.LateKeys;
 import dev.switchback.stores.postgres.shard.DatasetShard;
 import dev.switchback.stores.postgres.shard.LateRules;
 import dev.switchback.stores.postgres.shard.OwedValues;

@@ -1,7 +1,5 @@
 package dev.switchback.stores.postgres.move;
 
-import dev.switchback.stores.postgres.move.schema.WithdrawnTables;
-import dev.switchback.stores.postgres.move.stream.LinkCalls;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.spec.Amendment;
 import dev.switchback.stores.api.Parcel;
@@ -11,6 +9,8 @@ import dev.switchback.stores.postgres.jdbc.Errors;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Alteration;
+import dev.switchback.stores.postgres.move.schema.WithdrawnTables;
+import dev.switchback.stores.postgres.move.stream.LinkCalls;
 import dev.switchback.stores.postgres.shard.DatasetShard;
 import dev.switchback.stores.postgres.shard.MisfitList;
 import dev.switchback.stores.postgres.sql.Names;

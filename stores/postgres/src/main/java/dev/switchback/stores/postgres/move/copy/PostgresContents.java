@@ -1,12 +1,12 @@
 package dev.switchback.stores.postgres.move.copy;
 
-import dev.switchback.stores.postgres.move.stream.LinkCalls;
 import dev.switchback.protocol.Version;
 import dev.switchback.stores.api.Contents;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.jdbc.CommitMode;
 import dev.switchback.stores.postgres.jdbc.Parcels;
+import dev.switchback.stores.postgres.move.stream.LinkCalls;
 import dev.switchback.stores.postgres.shard.DatasetShard;
 import dev.switchback.stores.postgres.shard.MisfitList;
 import java.sql.ResultSet;

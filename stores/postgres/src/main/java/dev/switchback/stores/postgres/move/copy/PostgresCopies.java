@@ -1,12 +1,12 @@
 package dev.switchback.stores.postgres.move.copy;
 
-import dev.switchback.stores.postgres.move.stream.LinkCalls;
 import dev.switchback.stores.api.Copies;
 import dev.switchback.stores.api.PlainRows;
 import dev.switchback.stores.api.Ranges.Chunk;
 import dev.switchback.stores.api.Ranges.Range;
 import dev.switchback.stores.api.Ranges.Survey;
 import dev.switchback.stores.postgres.jdbc.Parcels;
+import dev.switchback.stores.postgres.move.stream.LinkCalls;
 import dev.switchback.stores.postgres.shard.DatasetShard;
 
 /** Calls the functions of move_ranges.sql. */

@@ -1,6 +1,5 @@
 package dev.switchback.stores.postgres.move.copy;
 
-import dev.switchback.stores.postgres.move.stream.LinkCalls;
 import dev.switchback.stores.api.ByteBudget;
 import dev.switchback.stores.api.Contents.Digest;
 import dev.switchback.stores.api.PlainRows;
@@ -10,6 +9,7 @@ import dev.switchback.stores.postgres.codegen.move.PlainRowsCode;
 import dev.switchback.stores.postgres.jdbc.BinaryArray;
 import dev.switchback.stores.postgres.jdbc.Errors;
 import dev.switchback.stores.postgres.jdbc.Parcels;
+import dev.switchback.stores.postgres.move.stream.LinkCalls;
 import java.nio.ByteBuffer;
 import java.sql.ResultSet;
 import java.sql.SQLException;

@@ -1,12 +1,12 @@
 package dev.switchback.stores.postgres.move.copy;
 
-import dev.switchback.stores.postgres.move.stream.LinkCalls;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.stores.api.Contents;
 import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.postgres.codegen.record.PassCode;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.move.stream.LinkCalls;
 import dev.switchback.stores.postgres.shard.DatasetShard;
 import java.util.List;
 import java.util.Map;

@@ -1,11 +1,11 @@
 package dev.switchback.stores.postgres.move.copy;
 
-import dev.switchback.stores.postgres.move.stream.LinkCalls;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.Ranges.Chunk;
 import dev.switchback.stores.api.Versions;
 import dev.switchback.stores.postgres.jdbc.Parcels;
+import dev.switchback.stores.postgres.move.stream.LinkCalls;
 import dev.switchback.stores.postgres.shard.DatasetShard;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

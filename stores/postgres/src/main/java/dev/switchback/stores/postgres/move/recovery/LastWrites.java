@@ -1,11 +1,11 @@
 package dev.switchback.stores.postgres.move.recovery;
 
-import dev.switchback.stores.postgres.move.stream.LinkCalls;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.postgres.codegen.blueprint.CommitCode;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.move.stream.LinkCalls;
 import dev.switchback.stores.postgres.shard.DatasetShard;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;

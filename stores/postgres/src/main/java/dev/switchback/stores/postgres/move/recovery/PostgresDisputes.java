@@ -1,6 +1,5 @@
 package dev.switchback.stores.postgres.move.recovery;
 
-import dev.switchback.stores.postgres.move.stream.LinkCalls;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.stores.api.Disputes;
 import dev.switchback.stores.api.Parcel;
@@ -8,6 +7,7 @@ import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.CodeVersion;
+import dev.switchback.stores.postgres.move.stream.LinkCalls;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.function.BiFunction;

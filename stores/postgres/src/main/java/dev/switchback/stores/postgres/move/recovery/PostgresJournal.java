@@ -1,6 +1,5 @@
 package dev.switchback.stores.postgres.move.recovery;
 
-import dev.switchback.stores.postgres.move.stream.LinkCalls;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.stores.api.Disputes;
 import dev.switchback.stores.api.Journal;
@@ -8,6 +7,7 @@ import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.move.stream.LinkCalls;
 import dev.switchback.stores.postgres.sql.Names;
 import java.util.List;
 import java.util.Optional;

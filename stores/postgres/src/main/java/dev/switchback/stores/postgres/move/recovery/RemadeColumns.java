@@ -1,11 +1,11 @@
 package dev.switchback.stores.postgres.move.recovery;
 
-import dev.switchback.stores.postgres.move.stream.LinkCalls;
 import dev.switchback.protocol.spec.Amendment;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.codegen.move.AddedCode;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Alteration;
+import dev.switchback.stores.postgres.move.stream.LinkCalls;
 import dev.switchback.stores.postgres.shard.DatasetShard;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

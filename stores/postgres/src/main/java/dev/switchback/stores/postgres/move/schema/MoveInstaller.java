@@ -1,6 +1,5 @@
 package dev.switchback.stores.postgres.move.schema;
 
-import dev.switchback.stores.postgres.move.copy.PostgresLoads;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.orders.DatasetOrders;
@@ -29,6 +28,7 @@ import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.model.MoveSchema;
 import dev.switchback.stores.postgres.model.Moving;
 import dev.switchback.stores.postgres.model.StoredSchema;
+import dev.switchback.stores.postgres.move.copy.PostgresLoads;
 import dev.switchback.stores.postgres.shard.DatasetShard;
 import dev.switchback.stores.postgres.shard.DatasetShard.LockMode;
 import dev.switchback.stores.postgres.shard.Installer;

@@ -1,7 +1,5 @@
 package dev.switchback.stores.postgres.move.schema;
 
-import dev.switchback.stores.postgres.move.stream.PreparedTransaction;
-import dev.switchback.stores.postgres.move.copy.PostgresLoads;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.LockHolder;
@@ -20,6 +18,8 @@ import dev.switchback.stores.postgres.model.Moving;
 import dev.switchback.stores.postgres.model.SequenceBlock;
 import dev.switchback.stores.postgres.model.Skips;
 import dev.switchback.stores.postgres.model.TriggerGuard;
+import dev.switchback.stores.postgres.move.copy.PostgresLoads;
+import dev.switchback.stores.postgres.move.stream.PreparedTransaction;
 import dev.switchback.stores.postgres.shard.DatasetShard;
 import dev.switchback.stores.postgres.shard.DatasetShard.LockMode;
 import dev.switchback.stores.postgres.shard.KeptRows;

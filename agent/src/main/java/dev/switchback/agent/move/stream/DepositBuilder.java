@@ -10,7 +10,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a backlog's {@link Deposit} beside the courier's rounds, which go on with the records that are no part of it. */
-final class Freight {
+final class DepositBuilder {
     private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(10);
 
     private final Outbox sender;
@@ -19,7 +19,7 @@ final class Freight {
     private CompletableFuture<?> latest = CompletableFuture.completedFuture(null);
     private volatile @Nullable RuntimeException failure;
 
-    Freight(Outbox sender, Outbox receiver, Executor threads) {
+    DepositBuilder(Outbox sender, Outbox receiver, Executor threads) {
         this.sender = sender;
         this.receiver = receiver;
         this.threads = threads;

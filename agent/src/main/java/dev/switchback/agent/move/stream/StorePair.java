@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param commit takes the new store's writes to the old one
  * @param ofLink opens another link of the move, for its caller to retire
  */
-public record Ends(
+public record StorePair(
         int link,
         End old,
         End next,
@@ -37,7 +37,7 @@ public record Ends(
         Commit commit,
         Resolver resolver,
         Distance distance,
-        IntFunction<Ends> ofLink) {
+        IntFunction<StorePair> ofLink) {
 
     public static final String BETWEEN_AMENDMENTS = "one of the stores has yet to take in an amendment";
 
@@ -49,7 +49,7 @@ public record Ends(
                 orders.shards().size(), Ordered.move(orders).store().shards().size());
     }
 
-    public static Ends open(StoreDriver driver, DatasetOrders orders, int link, Executor threads) {
+    public static StorePair open(StoreDriver driver, DatasetOrders orders, int link, Executor threads) {
         MigrationOrders migration = Objects.requireNonNull(orders.migration());
         Link shards = orders.slicing().link(link);
         String oldName = orders.store().shardName(shards.from());
@@ -61,7 +61,7 @@ public record Ends(
         Resolver resolver = new Resolver(oldName, decisions, seals);
         Commit commit = new Commit(oldName, decisions, old.fences(), seals, resolver::keepRunning, threads);
         Side next = driver.openNewSide(orders, link, new RoutedHolder(commit, distance));
-        return new Ends(
+        return new StorePair(
                 link,
                 new End(oldName, orders.layout().id(), old),
                 new End(newName, migration.layout().id(), next),
