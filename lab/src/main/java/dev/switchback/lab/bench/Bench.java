@@ -10,6 +10,7 @@ import picocli.CommandLine;
         subcommands = {
             SplitScenario.class,
             MoveScenario.class,
+            LinksScenario.class,
             CopyScenario.class,
             DatabaseScenario.class,
             PortScenario.class,

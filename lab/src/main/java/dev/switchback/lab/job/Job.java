@@ -28,7 +28,15 @@ public final class Job extends Steps {
     /** Like {@link #adopt(Rig)}, for a move of the table as it is. */
     public static Job adoptToMove(Rig rig, String store) {
         // The last release allows direct SQL unasked, and knows no such key.
-        String directSql = rig.runsThisBuild() ? "direct_sql: allow\n" : "";
+        return adoptToMove(rig, store, rig.runsThisBuild() ? "direct_sql: allow\n" : "");
+    }
+
+    /** Like {@link #adoptToMove(Rig, String)}, where all SQL goes through the port. */
+    public static Job adoptToMoveWithoutDirectSql(Rig rig, String store) {
+        return adoptToMove(rig, store, "");
+    }
+
+    private static Job adoptToMove(Rig rig, String store, String directSql) {
         String plan = "migration: move-employees\ndataset: employees\nreversible_for: 14d\n" + directSql
                 + "to: {store: " + store + "}\n";
         return adopt(

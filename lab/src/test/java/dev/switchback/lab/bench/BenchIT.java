@@ -21,6 +21,12 @@ class BenchIT {
     }
 
     @Test
+    void linksRuns() {
+        String flags = "--shards 2 --routers 1 --agents 2 --records 200 --rate 20 --runs 1 --warm-up 1";
+        assertThat(run(new LinksScenario(), flags)).isZero();
+    }
+
+    @Test
     void costRuns() {
         String flags = "--only split,bulk --records 200 --calls 20 --bulk-rows 200";
         assertThat(run(new CostScenario(), flags)).isZero();
