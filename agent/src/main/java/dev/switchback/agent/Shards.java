@@ -3,6 +3,7 @@ package dev.switchback.agent;
 import dev.switchback.agent.index.IndexConfirmer;
 import dev.switchback.agent.index.ServedIndexes;
 import dev.switchback.agent.move.LinkWork;
+import dev.switchback.agent.move.ServerLinks;
 import dev.switchback.agent.move.stream.LinkTraffic;
 import dev.switchback.agent.move.stream.Lookout;
 import dev.switchback.agent.move.stream.StorePair;
@@ -117,7 +118,7 @@ final class Shards implements AutoCloseable {
 
     /** A dataset's orders, with objects that fit them. */
     private record Held(
-            DatasetOrders orders, Shape shape, Map<Integer, Opened> opened, Map<Integer, Lookout> lookouts) {}
+            DatasetOrders orders, Shape shape, Map<Integer, Opened> opened, Map<Integer, Lookout> lookouts, Map<Integer, ServerLinks> newServers) {}
 
     Shards(
             String agent,
@@ -265,8 +266,8 @@ final class Shards implements AutoCloseable {
             next.put(
                     dataset.name(),
                     earlier != null && earlier.shape().equals(shape)
-                            ? new Held(dataset, shape, earlier.opened(), earlier.lookouts())
-                            : new Held(dataset, shape, new ConcurrentHashMap<>(), new ConcurrentHashMap<>()));
+                            ? new Held(dataset, shape, earlier.opened(), earlier.lookouts(), earlier.newServers())
+                            : new Held(dataset, shape, new ConcurrentHashMap<>(), new ConcurrentHashMap<>(), new ConcurrentHashMap<>()));
         }
         next.values()
                 .forEach(dataset ->
@@ -401,11 +402,14 @@ final class Shards implements AutoCloseable {
                     new WriteLatency(hops, governor),
                     new ShadowReads());
             if (held.shape().move() != null) {
+                ServerLinks server = held.newServers().computeIfAbsent(dataset.slicing().link(index).to(),
+ to -> new ServerLinks(agent, to, link -> (LinkWork) open(held, link).shardOrLink()));
                 StorePair ends = StorePair.open(driver, dataset, index, threads);
                 return new Opened(
                         new LinkWork(
                                 dataset,
                                 ends,
+ server,
                                 link -> driver.openSide(dataset, link, true).fences(),
                                 link -> driver.openSide(dataset, link, false),
                                 held.lookouts()

@@ -60,6 +60,7 @@ public final class LinkWork implements ShardOrLink {
 
     private final String name;
     private final StorePair ends;
+    private final ServerLinks server;
     private final Runnable requireIndexesFollowed;
     private final Supplier<List<Blocker>> obstaclesToIndexes;
     private final LinkMirror mirror;
@@ -87,6 +88,7 @@ public final class LinkWork implements ShardOrLink {
     public LinkWork(
             DatasetOrders orders,
             StorePair ends,
+            ServerLinks server,
             IntFunction<Fences> oldFencesOfLink,
             IntFunction<Side> newSideOfLink,
             Lookout lookout,
@@ -99,6 +101,7 @@ public final class LinkWork implements ShardOrLink {
                 link -> orders.store().shardName(orders.slicing().link(link).from());
         this.name = orders.name() + "@" + ends.old().name() + "→" + ends.next().name();
         this.ends = ends;
+        this.server = server;
         this.misfits =
                 new MisfitRetry((key, most) -> ends.next().contents().misfitsAfter(key, most), ends::retryMisfits);
         this.mirror =
@@ -117,6 +120,10 @@ public final class LinkWork implements ShardOrLink {
         this.detachedStore = new DetachedStore(
                 () -> ends.next().fences().read().map(Standing::highestEpoch).orElse(Epoch.NONE));
         this.detached = stage(orders) == MigrationOrders.Stage.DETACHED;
+    }
+
+    ServerLinks server() {
+        return server;
     }
 
     public StorePair ends() {
