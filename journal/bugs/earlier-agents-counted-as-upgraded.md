@@ -9,3 +9,5 @@
 **Fix.** The number is 6.
 
 **Test.** `AgentUpgradeTest` now names the number that 0.5 sends, and failed without the fix.
+
+**Again in 0.7.** The formats were raised and the number stayed 6, so the fix above had mended one case and not the kind. It was found by reading, while the ranks were changed. The number is 7, and `AgentReleaseTest` now ties it to the format of the functions.
