@@ -118,7 +118,11 @@ final class Shards implements AutoCloseable {
 
     /** A dataset's orders, with objects that fit them. */
     private record Held(
-            DatasetOrders orders, Shape shape, Map<Integer, Opened> opened, Map<Integer, Lookout> lookouts, Map<Integer, ServerLinks> newServers) {}
+            DatasetOrders orders,
+            Shape shape,
+            Map<Integer, Opened> opened,
+            Map<Integer, Lookout> lookouts,
+            Map<Integer, ServerLinks> newServers) {}
 
     Shards(
             String agent,
@@ -267,7 +271,12 @@ final class Shards implements AutoCloseable {
                     dataset.name(),
                     earlier != null && earlier.shape().equals(shape)
                             ? new Held(dataset, shape, earlier.opened(), earlier.lookouts(), earlier.newServers())
-                            : new Held(dataset, shape, new ConcurrentHashMap<>(), new ConcurrentHashMap<>(), new ConcurrentHashMap<>()));
+                            : new Held(
+                                    dataset,
+                                    shape,
+                                    new ConcurrentHashMap<>(),
+                                    new ConcurrentHashMap<>(),
+                                    new ConcurrentHashMap<>()));
         }
         next.values()
                 .forEach(dataset ->
@@ -402,14 +411,17 @@ final class Shards implements AutoCloseable {
                     new WriteLatency(hops, governor),
                     new ShadowReads());
             if (held.shape().move() != null) {
-                ServerLinks server = held.newServers().computeIfAbsent(dataset.slicing().link(index).to(),
- to -> new ServerLinks(agent, to, link -> (LinkWork) open(held, link).shardOrLink()));
+                ServerLinks server = held.newServers()
+                        .computeIfAbsent(
+                                dataset.slicing().link(index).to(),
+                                to -> new ServerLinks(agent, to, link ->
+                                        (LinkWork) open(held, link).shardOrLink()));
                 StorePair ends = StorePair.open(driver, dataset, index, threads);
                 return new Opened(
                         new LinkWork(
                                 dataset,
                                 ends,
- server,
+                                server,
                                 link -> driver.openSide(dataset, link, true).fences(),
                                 link -> driver.openSide(dataset, link, false),
                                 held.lookouts()

@@ -43,7 +43,7 @@ class MovesTest {
     void aStartSplitsTheShardsIntoLinksWhichAReadmitAttaches() {
         MoveScenario move = MoveScenario.adopted();
         move.rules.input(new Input.EnrolAgent("far", "http://far", List.of()));
-        move.rules.input(new Input.EnrolAgent("near", "http://near", List.of("main-0")));
+        move.rules.input(new Input.EnrolAgent("near", "http://near", List.of("leave-0")));
         DatasetRoutes before = move.rules.routes();
         List<ShardReport> earlierShape = move.lookAtAll();
 
@@ -63,7 +63,7 @@ class MovesTest {
         assertThat(move.rules.state.dataset(Scenario.DATASET).shards())
                 .allMatch(link -> link.seen().facts() == null);
         assertThat(move.rules.statuses().cluster(null).agents().getLast().shards())
-                .startsWith("main-0→leave-0", "main-0→leave-1");
+                .contains("main-0→leave-0", "main-1→leave-0", "main-2→leave-0");
         assertThat(move.status().phase()).isEqualTo(Phase.EXPAND);
 
         assertThat(move.stepAll().rules.orders().shards()).allMatch(ShardOrders::readmit);
