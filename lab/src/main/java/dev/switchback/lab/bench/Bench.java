@@ -23,6 +23,7 @@ import picocli.CommandLine;
             PeakScenario.class,
             WideScenario.class,
             FailoverScenario.class,
+            QuarterScenario.class,
             ControlScenario.class,
             WaitsScenario.class,
             Fill.class,

@@ -14,8 +14,9 @@ final class Commentary implements Consumer<MigrationStatus> {
     public void accept(MigrationStatus status) {
         if (System.nanoTime() - saidNanos > INTERVAL.toNanos()) {
             saidNanos = System.nanoTime();
-            Bench.progress("  %,d copied, %,d verified, %,d a second%s"
+            Bench.progress("  %s: %,d copied, %,d verified, %,d a second%s"
                     .formatted(
+                            status.name(),
                             status.copiedRecords(),
                             status.verifiedRecords(),
                             status.recordsPerSecond(),

@@ -109,7 +109,11 @@ final class Setup {
     }
 
     Rig rigWithSearch(int run) {
-        return up(new FleetSpec(shards, routers, agents, Map.of(), true), new Employees(records, seed + run));
+        return rigWithSearch(run, Map.of());
+    }
+
+    Rig rigWithSearch(int run, Map<String, Integer> extraStores) {
+        return up(new FleetSpec(shards, routers, agents, extraStores, true), new Employees(records, seed + run));
     }
 
     private Rig up(FleetSpec spec, Employees employees) {

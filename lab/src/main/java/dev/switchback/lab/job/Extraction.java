@@ -8,10 +8,12 @@ import java.util.List;
 
 /** The move of Quillmark's leave requests to a service of their own, under load through the routers' service route. */
 public final class Extraction extends Steps {
+    private final LeaveLoad load;
     private final Applications applications;
 
     private Extraction(Rig rig, Operator operator, LeaveLoad load, Applications applications) {
         super(rig, operator, load, Resources.example("quillmark/extract-leave.yaml"));
+        this.load = load;
         this.applications = applications;
     }
 
@@ -31,6 +33,15 @@ public final class Extraction extends Steps {
             applications.close();
             throw failed;
         }
+    }
+
+    @Override
+    public LeaveLoad load() {
+        return load;
+    }
+
+    public Applications applications() {
+        return applications;
     }
 
     @Override

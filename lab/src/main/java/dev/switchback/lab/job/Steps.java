@@ -113,6 +113,13 @@ public abstract class Steps implements AutoCloseable {
 
     private Verified start(String step, List<String> flags, Consumer<MigrationStatus> watcher) {
         load.mark(step);
+        Verified verified = startUnmarked(flags, watcher);
+        load.mark("verified");
+        return verified;
+    }
+
+    /** For a migration that shares its load's timeline with another. */
+    Verified startUnmarked(List<String> flags, Consumer<MigrationStatus> watcher) {
         long writesBefore = load.acknowledgedWrites();
         CompletableFuture<OperatorCall> command = CompletableFuture.supplyAsync(
                 () -> operator.run(waiting("start", planFile, flags)),
@@ -138,7 +145,6 @@ public abstract class Steps implements AutoCloseable {
             status.ifPresent(watcher);
         }
         OperatorCall call = command.join();
-        load.mark("verified");
         return new Verified(
                 call.sent(),
                 call.seconds(),

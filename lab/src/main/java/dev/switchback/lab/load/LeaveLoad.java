@@ -62,6 +62,7 @@ public final class LeaveLoad extends Traffic {
             .build();
     private final Queue<LeaveCall> calls = new ConcurrentLinkedQueue<>();
     private final List<LeaveReading> readings = new CopyOnWriteArrayList<>();
+    private final Balancer balancer = new Balancer();
     private int lastTicket;
     private long requests;
 
@@ -89,6 +90,11 @@ public final class LeaveLoad extends Traffic {
         LeaveLoad load = new LeaveLoad(fleet, seeded, seed);
         load.startSending(writesPerSecond);
         return load;
+    }
+
+    /** Like {@link Load#balance}. */
+    public void balance() {
+        balancer.turnOn();
     }
 
     @Override
@@ -132,9 +138,9 @@ public final class LeaveLoad extends Traffic {
     @Override
     void sendNext(long due) {
         Request request = next();
-        String router = fleet.routers().get(random.nextInt(fleet.routers().size()));
+        List<String> routers = balancer.choose(fleet.routers(), random);
         threads.execute(() -> {
-            LeaveCall call = call(request, router, due);
+            LeaveCall call = call(request, routers, due);
             calls.add(call);
             if (request.kind() == Kind.PUT) {
                 known.addAll(call.rows());
@@ -182,8 +188,8 @@ public final class LeaveLoad extends Traffic {
         }
     }
 
-    private LeaveCall call(Request request, String router, long due) {
-        HttpRequest message = HttpRequest.newBuilder(
+    private HttpRequest message(Request request, String router) {
+        return HttpRequest.newBuilder(
                         URI.create(router + "/employees/" + request.employee() + "/leave" + request.path()))
                 .timeout(TIMEOUT)
                 .header("Authorization", "Bearer " + token)
@@ -193,11 +199,14 @@ public final class LeaveLoad extends Traffic {
                                 ? HttpRequest.BodyPublishers.noBody()
                                 : HttpRequest.BodyPublishers.ofByteArray(Json.bytes(request.body())))
                 .build();
+    }
+
+    private LeaveCall call(Request request, List<String> routers, long due) {
         long sent = System.nanoTime();
         int status;
         List<LeaveRow> rows = List.of();
         try {
-            HttpResponse<byte[]> reply = send(message);
+            HttpResponse<byte[]> reply = Balancer.firstThatConnects(routers, router -> send(message(request, router)));
             status = reply.statusCode();
             if (Exchange.isFailure(status)) {
                 noteFailure(

@@ -69,7 +69,7 @@ public final class Load extends Traffic {
     private final Map<String, String> layoutsByNumber = new ConcurrentHashMap<>();
     private volatile int lastWrittenKey = 1;
     private final SilentRouters silent = new SilentRouters();
-    private volatile boolean balanced;
+    private final Balancer balancer = new Balancer();
     private volatile boolean passesOverSilent;
 
     private Load(FleetInfo fleet, Employees employees, LayoutStores stores, String recordsPath, HttpVersion protocol) {
@@ -153,7 +153,7 @@ public final class Load extends Traffic {
 
     /** From now on a request that cannot connect to its router tries one other, as a load balancer would. */
     public void balance() {
-        balanced = true;
+        balancer.turnOn();
     }
 
     /** For when a later migration has given the same shards other tables. */
@@ -258,12 +258,7 @@ public final class Load extends Traffic {
             return;
         }
         List<URI> usable = passesOverSilent ? silent.without(routers, System.nanoTime()) : routers;
-        int first = random.nextInt(usable.size());
-        List<URI> choices = balanced
-                ? List.of(
-                        usable.get(first),
-                        usable.get((first + 1 + random.nextInt(Math.max(1, usable.size() - 1))) % usable.size()))
-                : List.of(usable.get(first));
+        List<URI> choices = balancer.choose(usable, random);
         lanes.get(random.nextInt(lanes.size())).send(request, choices, due);
     }
 

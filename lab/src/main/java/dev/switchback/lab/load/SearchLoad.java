@@ -73,6 +73,7 @@ public final class SearchLoad implements AutoCloseable {
     private final Queue<Search> searches = new ConcurrentLinkedQueue<>();
     private final List<Snapshot> indexes = new CopyOnWriteArrayList<>();
     private final AtomicLong answers = new AtomicLong();
+    private final Balancer balancer = new Balancer();
     private final long began = System.nanoTime();
     private volatile @Nullable List<String> queuedRebuild;
     private volatile boolean loneLayoutIsAwaited;
@@ -98,6 +99,11 @@ public final class SearchLoad implements AutoCloseable {
         searches.pacer.scheduleAtFixedRate(
                 () -> searches.sendNext(due.getAndAdd(interval)), 0, interval, TimeUnit.NANOSECONDS);
         return searches;
+    }
+
+    /** Like {@link Load#balance}. */
+    public void balance() {
+        balancer.turnOn();
     }
 
     /** Returns once that many more searches have succeeded. */
@@ -224,11 +230,11 @@ public final class SearchLoad implements AutoCloseable {
         }
         Set<Integer> ids = new LinkedHashSet<>(recentKeys);
         IntStream.range(0, HOT_KEYS).forEach(hot -> ids.add(keys.next(random)));
-        Web router = routers.get(random.nextInt(routers.size()));
-        senders.execute(() -> searches.add(search(router, ids, due)));
+        List<Web> chosen = balancer.choose(routers, random);
+        senders.execute(() -> searches.add(search(chosen, ids, due)));
     }
 
-    private Search search(Web router, Set<Integer> ids, long due) {
+    private Search search(List<Web> chosen, Set<Integer> ids, long due) {
         byte[] query = Json.bytes(Map.of(
                 "size",
                 ids.size(),
@@ -236,7 +242,8 @@ public final class SearchLoad implements AutoCloseable {
                 Map.of("ids", Map.of("values", ids.stream().map(String::valueOf).toList()))));
         long sent = System.nanoTime();
         try {
-            HttpResponse<byte[]> reply = router.send("POST", PATH, query, TIMEOUT);
+            HttpResponse<byte[]> reply =
+                    Balancer.firstThatConnects(chosen, router -> router.send("POST", PATH, query, TIMEOUT));
             long done = System.nanoTime();
             JsonNode body = ExpectedDocuments.JSON.readTree(reply.body());
             Map<Integer, Long> found = new HashMap<>();
@@ -261,7 +268,7 @@ public final class SearchLoad implements AutoCloseable {
             return new Search(ids.stream()
                     .map(id -> look(id, due, sent, done, status, found.getOrDefault(id, Content.ABSENT), epoch, layout))
                     .toList());
-        } catch (IOException | RuntimeException lost) {
+        } catch (IOException | InterruptedException | RuntimeException lost) {
             load.noteFailure("search, no reply, " + lost.getClass().getSimpleName(), due);
             return new Search(List.of(look(0, due, sent, System.nanoTime(), 504, Content.ABSENT, 0, null)));
         }

@@ -27,6 +27,13 @@ class BenchIT {
     }
 
     @Test
+    void quarterRuns() {
+        String flags =
+                "--shards 2 --routers 1 --agents 2 --records 400 --rate 20 --leave-rate 5 --searches 2 --warm-up 1 --young";
+        assertThat(run(new QuarterScenario(), flags)).isZero();
+    }
+
+    @Test
     void costRuns() {
         String flags = "--only split,bulk --records 200 --calls 20 --bulk-rows 200";
         assertThat(run(new CostScenario(), flags)).isZero();
