@@ -251,7 +251,7 @@ END $$;
 
 CREATE FUNCTION switchback_leave_requests.is_at_home(token text) RETURNS boolean
     LANGUAGE sql STABLE
-    AS $$SELECT '"switchback_leave_requests".boot'::pg_catalog.regclass::pg_catalog.oid OPERATOR(pg_catalog.=) 17184::pg_catalog.oid AND token OPERATOR(pg_catalog.<>) '' AND pg_catalog.starts_with(pg_catalog.pg_relation_filepath("switchback_leave_requests".if_watched('"switchback_leave_requests".fences', 'xxx')), 'base/13573/') IS TRUE$$;
+    AS $$SELECT '"switchback_leave_requests".boot'::pg_catalog.regclass::pg_catalog.oid OPERATOR(pg_catalog.=) 17192::pg_catalog.oid AND token OPERATOR(pg_catalog.<>) '' AND pg_catalog.starts_with(pg_catalog.pg_relation_filepath("switchback_leave_requests".if_watched('"switchback_leave_requests".fences', 'xxx')), 'base/13573/') IS TRUE$$;
 
 CREATE FUNCTION switchback_leave_requests.is_watched_now(_fences regclass, _armed_by text) RETURNS boolean
     LANGUAGE plpgsql
@@ -2878,7 +2878,7 @@ $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.held_loads() RETURNS text[]
     LANGUAGE sql STABLE
-    AS $$SELECT CASE WHEN pg_catalog.pg_backend_pid() IS NOT NULL THEN "switchbackfn_leave_requests".held_loads_when_planned() ELSE ARRAY[pg_catalog.cardinality(ARRAY[pg_catalog.pg_backend_pid()::pg_catalog.regclass, '17138'::pg_catalog.regclass])::pg_catalog.text] END$$;
+    AS $$SELECT CASE WHEN pg_catalog.pg_backend_pid() IS NOT NULL THEN "switchbackfn_leave_requests".held_loads_when_planned() ELSE ARRAY[pg_catalog.cardinality(ARRAY[pg_catalog.pg_backend_pid()::pg_catalog.regclass, '17146'::pg_catalog.regclass])::pg_catalog.text] END$$;
 
 CREATE FUNCTION switchbackfn_leave_requests.held_loads_now() RETURNS text[]
     LANGUAGE plpgsql
@@ -8864,6 +8864,12 @@ BEGIN
       RETURN "switchbackfn_leave_requests".report_of(_places, _round);
     END IF;
   END LOOP;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.serve(_kinds text[], _parts text[], _epochs bigint[], _bodies text[], _matches text[], _none_matches text[], _row_wait_ms integer, _allowed_bytes bigint) RETURNS SETOF switchbackfn_leave_requests.result
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.serve_alone(_link integer, _epoch bigint) RETURNS void

@@ -1067,6 +1067,64 @@ EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_v
   RETURN CASE WHEN _bytes < 0 THEN _n END;
 END $$;
 
+CREATE FUNCTION switchbackfn_employees.folding_rules() RETURNS smallint[]
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  IF current_setting('wal_level') = 'logical' THEN
+    IF EXISTS (SELECT FROM pg_replication_slots WHERE database = current_database() AND plugin <> 'pgoutput') THEN
+      RETURN '{}';
+    END IF;
+  END IF;
+  RETURN coalesce(CASE WHEN -- The scan is planned away. What stays is that the plan depends on the tables.
+("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"))) THEN "switchbackfn_employees".folding_rules_when_planned() END, '{}');
+END $$;
+
+CREATE FUNCTION switchbackfn_employees.folding_rules_now() RETURNS smallint[]
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RETURN (
+    WITH own(n, id, columns, identity) AS (VALUES (0, to_regclass('public.employees')::oid, ARRAY['id', 'name', 'pay_history']::text[], ARRAY['id']::text[]), (1, to_regclass('public.pay_periods')::oid, ARRAY['employee_id', 'period', 'gross']::text[], ARRAY['employee_id', 'period']::text[])),
+    indexes AS (
+      SELECT indrelid, indkey::smallint[] || ARRAY(
+               SELECT m[1]::smallint FROM regexp_matches(concat(indexprs, indpred), ':varattno (\d+)', 'g') m) AS numbers,
+             indexprs IS NULL AND indpred IS NULL AND amname IN ('btree', 'hash', 'gin', 'brin') AND NOT indisexclusion
+               AND (NOT indisunique OR indisprimary AND "switchbackfn_employees".column_names(indrelid, (indkey::smallint[])[:indnkeyatts - 1]) @> own.identity) AS is_plain
+      FROM own JOIN pg_index ON indrelid = own.id JOIN pg_class c ON c.oid = indexrelid JOIN pg_am am ON am.oid = c.relam),
+    checks AS (SELECT c.* FROM own JOIN pg_constraint c ON conrelid = own.id WHERE contype = 'c'),
+    -- By way of their triggers, since no index finds a key by its parent. In plain tables, a key from one to a root only ties it to its record.
+    keys AS (
+      SELECT k.* FROM own JOIN pg_trigger ON tgrelid = own.id JOIN pg_constraint k ON k.oid = tgconstraint
+      WHERE contype = 'f' AND NOT (conrelid IN (SELECT id FROM own) AND confrelid = ANY (ARRAY['public.employees', 'public.employees']::text[]::regclass[]))),
+    guards(id, numbers) AS (
+      SELECT indrelid, numbers FROM indexes WHERE NOT is_plain
+      UNION ALL SELECT conrelid, coalesce(conkey, '{0}') FROM checks
+      UNION ALL SELECT conrelid, conkey FROM keys
+      UNION ALL SELECT confrelid, confkey FROM keys)
+    SELECT array_agg((
+             attnotnull::integer
+             + 2 * EXISTS (SELECT FROM indexes WHERE indrelid = attrelid AND attnum = ANY (numbers))::integer
+             + 4 * EXISTS (SELECT FROM guards g WHERE g.id = attrelid AND numbers && ARRAY[attnum, 0]::smallint[])::integer)::smallint
+           ORDER BY own.n, attnum)
+    FROM own JOIN pg_attribute ON attrelid = own.id AND attnum > 0 AND NOT attisdropped
+    WHERE (SELECT bool_and(columns = ARRAY(
+             SELECT attname::text FROM pg_attribute WHERE attrelid = id AND attnum > 0 AND NOT attisdropped AND attgenerated = '' ORDER BY attnum)) FROM own)
+      AND NOT EXISTS (SELECT FROM checks WHERE NOT convalidated OR conbin::text ~ 'SQLVALUEFUNCTION' OR EXISTS (
+            SELECT FROM regexp_matches(conbin::text, 'funcid (\d+)', 'g') m JOIN pg_proc p ON p.oid = m[1]::oid WHERE provolatile <> 'i'))
+      AND NOT EXISTS (SELECT FROM pg_publication WHERE puballtables)
+      AND NOT EXISTS (SELECT FROM pg_publication_rel WHERE prrelid IN (SELECT id FROM own))
+      AND NOT EXISTS (SELECT FROM pg_publication_namespace JOIN pg_class c ON relnamespace = pnnspid WHERE c.oid IN (SELECT id FROM own))
+    HAVING count(*) = 6);
+END $$;
+
+CREATE FUNCTION switchbackfn_employees.folding_rules_when_planned() RETURNS smallint[]
+    LANGUAGE plpgsql IMMUTABLE
+    AS $$
+BEGIN
+  RETURN "switchbackfn_employees".folding_rules_now();
+END $$;
+
 CREATE FUNCTION switchbackfn_employees.forward_postponed() RETURNS void
     LANGUAGE plpgsql
     AS $$
@@ -2595,6 +2653,17 @@ CREATE FUNCTION switchbackfn_employees.misfits_refused(k switchbackfn_employees.
     AS $$
   SELECT false OR open OR authority = 2 FROM "switchback_employees".fences WHERE slice = (k.k1 / 1 & 15)::integer
 $$;
+
+CREATE FUNCTION switchbackfn_employees.must_fit_when_folded(k switchbackfn_employees.key) RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _record "switchbackfn_employees".record;
+BEGIN
+
+  RETURN "switchbackfn_employees".misfits_refused(k);
+END $$;
 
 CREATE FUNCTION switchbackfn_employees.new_gate_name() RETURNS text
     LANGUAGE sql
@@ -4621,6 +4690,361 @@ BEGIN
                                    FROM pg_proc WHERE proname = word) END) IS NOT TRUE);
 END $_$;
 
+CREATE FUNCTION switchbackfn_employees.serve(_kinds text[], _parts text[], _epochs bigint[], _bodies text[], _matches text[], _none_matches text[], _row_wait_ms integer, _allowed_bytes bigint) RETURNS SETOF switchbackfn_employees.result
+    LANGUAGE plpgsql
+    AS $_$
+#variable_conflict use_column
+DECLARE
+  _pinned text := CASE WHEN ARRAY[pg_catalog.current_setting('search_path'), pg_catalog.current_setting('timezone'), pg_catalog.current_setting('datestyle'), pg_catalog.current_setting('intervalstyle'), pg_catalog.current_setting('extra_float_digits'), pg_catalog.current_setting('bytea_output'), pg_catalog.current_setting('plan_cache_mode'), pg_catalog.current_setting('standard_conforming_strings'), pg_catalog.current_setting('array_nulls'), pg_catalog.current_setting('transform_null_equals'), pg_catalog.current_setting('quote_all_identifiers'), pg_catalog.current_setting('xmloption'), pg_catalog.current_setting('lock_timeout')] OPERATOR(pg_catalog.<>) ARRAY[("switchbackfn_employees".pinned_settings())[1], ("switchbackfn_employees".pinned_settings())[2], ("switchbackfn_employees".pinned_settings())[3], ("switchbackfn_employees".pinned_settings())[4], ("switchbackfn_employees".pinned_settings())[5], ("switchbackfn_employees".pinned_settings())[6], ("switchbackfn_employees".pinned_settings())[12], ("switchbackfn_employees".pinned_settings())[13], ("switchbackfn_employees".pinned_settings())[14], ("switchbackfn_employees".pinned_settings())[15], ("switchbackfn_employees".pinned_settings())[16], ("switchbackfn_employees".pinned_settings())[17], ("switchbackfn_employees".pinned_settings())[18]]
+     THEN "switchbackfn_employees".pin_settings("switchbackfn_employees".pinned_settings()) END;
+  _ignored text := concat(pg_advisory_xact_lock_shared(1398227457, 490336133), pg_advisory_xact_lock_shared(1398227456, 490336133),
+                          set_config('lock_timeout', _row_wait_ms::text, true));
+  _fences bigint[] := "switchbackfn_employees".epochs();
+  _writes integer := cardinality(_kinds);
+  _has_standbys boolean := current_setting('synchronous_standby_names') <> '';
+  _all "switchbackfn_employees".key[];
+  _left integer[];
+  _later integer[];
+  _rounds integer := 0;
+  _found record;
+  _result "switchbackfn_employees".result;
+  _rules smallint[];
+
+  -- The record in hand, and the write.
+  k "switchbackfn_employees".key;
+  _present boolean;
+  _shown boolean;
+  _epoch bigint;
+  _counter bigint;
+  _is_unstored boolean;
+  _must_fit boolean;
+  _waits boolean;
+  _kind text;
+  _if_match text[];
+  _if_none_match text[];
+  _tags text[];
+  _outcome text;
+  _body jsonb;
+  _given "switchbackfn_employees".record;
+  _current ALIAS FOR _given;
+  _record ALIAS FOR _given;
+  _after "switchbackfn_employees".record;
+  _stored boolean;
+
+  -- What a round stores, with a place for each record.
+  _count integer;
+  _keys "switchbackfn_employees".key[];
+  _wanted "switchbackfn_employees".record[];
+  _applied "switchbackfn_employees".result[];
+  _had_rows boolean[];
+  _had_counters bigint[];
+  _records "switchbackfn_employees".record[];
+  _bumped bigint;
+  _shared_only "switchbackfn_employees".key[];
+BEGIN
+  
+  IF NOT (-- The scan is planned away. What stays is that the plan depends on the tables.
+("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"))) AND NOT "switchbackfn_employees".runs_users_code_when_planned() AND NOT -- The scans read nothing. They make the plan depend on the tables, and on partitions only if they are not planned away.
+("switchbackfn_employees".was_bypassed() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"))) AND true) THEN
+    RETURN;
+  END IF;
+  FOR _n IN 1 .. cardinality(_epochs) LOOP
+    _all[_n] := "switchbackfn_employees".one_key_of(_parts[(_n - 1) * 1 + 1:_n * 1]);
+  END LOOP;
+
+  -- The reads come first, so they show only what has been committed.
+  IF cardinality(_epochs) > _writes THEN
+    FOR _result IN
+      SELECT k.n + _writes, CASE WHEN (k.asked IS DISTINCT FROM _fences[(k.k1 / 1 & 15)::integer + 1]) THEN 'STALE' END, -- The epoch of the version v, as clients see it. The scan is planned away. What stays is that the plan depends on the tables.
+greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)") THEN "switchbackfn_employees".least_epoch() END), coalesce(v.counter, 0), to_json(CASE WHEN (SELECT authority FROM "switchback_employees".fences WHERE slice = (k.k1 / 1 & 15)::integer) = 2 AND NOT "switchbackfn_employees".owes() AND NOT (SELECT "switchbackfn_employees".old_is_ahead()) THEN (SELECT ROW(q."id", q."name", q."pay_history")::"switchbackfn_employees".record FROM (
+SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (new)" WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees', 'public.pay_periods']::text[])
+) q WHERE q."id" = k.k1) ELSE (SELECT ROW(q."id", q."name", q."pay_history")::"switchbackfn_employees".record FROM (
+SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (old)" WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])
+) q WHERE q."id" = k.k1) END)::text, NULL
+      FROM unnest(_all[_writes + 1:], _epochs[_writes + 1:]) WITH ORDINALITY k(k1, asked, n)
+      LEFT JOIN LATERAL (SELECT epoch, counter FROM "switchback_employees".versions t WHERE t."k1" = k.k1 OFFSET 0) v ON true
+    LOOP
+      _result.outcome := coalesce(_result.outcome, CASE WHEN _result.record IS NULL THEN 'NOT_FOUND' ELSE 'FOUND' END);
+      _allowed_bytes := _allowed_bytes - coalesce(octet_length(_result.record), 0);
+      IF _allowed_bytes < 0 THEN
+        RAISE program_limit_exceeded USING MESSAGE = 'switchback_reply_too_large';
+      END IF;
+      RETURN NEXT _result;
+    END LOOP;
+    IF _has_standbys THEN
+      _ignored := "switchbackfn_employees".require_confirmed(_all[_writes + 1:]);
+    END IF;
+  END IF;
+
+  -- In the order of their keys, so that two calls do not deadlock.
+  PERFORM FROM (SELECT * FROM unnest(_all[:_writes], _epochs[:_writes]) k(k1, asked) WHERE NOT (k.asked IS DISTINCT FROM _fences[(k.k1 / 1 & 15)::integer + 1]) ORDER BY k1) k,
+    LATERAL (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[]) FOR NO KEY UPDATE) locked;
+
+  LOOP
+    k := NULL;
+    _count := 0;
+    FOR _found IN
+      SELECT k.n::integer, ROW(k."k1")::"switchbackfn_employees".key AS key, _fences[(k.k1 / 1 & 15)::integer + 1] AS fence, -- The epoch of the version v, as clients see it. The scan is planned away. What stays is that the plan depends on the tables.
+greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)") THEN "switchbackfn_employees".least_epoch() END) AS epoch, coalesce(v.counter, 0) AS counter,
+             (SELECT true FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])) IS NOT NULL AS present, true AS shown
+      FROM unnest(_all[:_writes]) WITH ORDINALITY k(k1, n)
+      LEFT JOIN LATERAL (SELECT epoch, counter FROM "switchback_employees".versions t WHERE t."k1" = k.k1 OFFSET 0) v ON true
+      WHERE _left IS NULL OR k.n = ANY (_left)
+      ORDER BY k."k1", k.n
+    LOOP
+      IF _epochs[_found.n] IS DISTINCT FROM _found.fence THEN
+        RETURN NEXT ROW(_found.n, 'STALE', 0::bigint, 0::bigint, NULL, NULL)::"switchbackfn_employees".result;
+        CONTINUE;
+      ELSIF (k = _found.key) IS NOT TRUE THEN
+        k := _found.key;
+        _present := _found.present;
+        _shown := _present AND _found.shown;
+        _epoch := _found.epoch;
+        _counter := _found.counter;
+        _is_unstored := false;
+        _must_fit := NULL;
+        _waits := false;
+      ELSIF _waits THEN
+        _later := _later || _found.n;
+        CONTINUE;
+      END IF;
+
+      _kind := _kinds[_found.n];
+      _if_match := string_to_array(_matches[_found.n], ',');
+      _if_none_match := string_to_array(_none_matches[_found.n], ',');
+      _tags := -- tags_stand reads the catalog. A version that is about to be replaced gets a mark that no tag can spell.
+ARRAY['*', CASE WHEN (array_remove(_if_match || _if_none_match, '*') <> '{}') IS TRUE
+                THEN concat(CASE WHEN NOT "switchbackfn_employees".tags_stand() THEN ',' END,
+                            _epoch, '.', _counter) END];
+      _outcome := -- A root row that a mapping's query leaves out is no record. Still, a write that must create one may not overwrite it.
+CASE WHEN NOT _shown AND _kind <> 'PUT' THEN 'NOT_FOUND'
+     WHEN NOT (_shown AND _if_match && _tags) AND _if_match IS NOT NULL THEN
+       -- Reads still give that tag, so it is too early to say that the record has another.
+       CASE WHEN _shown AND ltrim(_tags[2], ',') = ANY (_if_match) THEN 'EPOCH_OWED'
+            ELSE 'PRECONDITION_FAILED' END
+     WHEN _present AND _if_none_match && _tags THEN 'PRECONDITION_FAILED'
+     WHEN _kind = 'DELETE' THEN 'DELETED'
+     WHEN _shown THEN 'UPDATED'
+     ELSE 'CREATED' END;
+      IF _outcome NOT IN ('CREATED', 'UPDATED', 'DELETED') THEN
+        -- As in decide(). A state that is yet to be stored makes the commit wait anyway.
+        IF _outcome = 'NOT_FOUND' AND NOT _is_unstored THEN
+          PERFORM FROM "switchback_employees".versions t WHERE t."k1" = k.k1 FOR KEY SHARE;
+        ELSIF _outcome = 'PRECONDITION_FAILED' AND _has_standbys THEN
+          _ignored := "switchbackfn_employees".require_confirmed(ARRAY[k]);
+        END IF;
+        RETURN NEXT ROW(_found.n, _outcome, 0::bigint, 0::bigint, NULL, NULL)::"switchbackfn_employees".result;
+        CONTINUE;
+      END IF;
+
+      IF _is_unstored THEN
+        -- Of tick.sql. The write before this one has left its state in _given.
+        IF _must_fit IS NULL THEN
+          _rules := coalesce(_rules, "switchbackfn_employees".folding_rules());
+          _must_fit := CASE WHEN _rules <> '{}' THEN "switchbackfn_employees".must_fit_when_folded(k) END;
+        END IF;
+        _waits := _must_fit IS NULL OR NOT "switchbackfn_employees".would_store(k, _given, _rules, _must_fit);
+        IF _waits THEN
+          _later := _later || _found.n;
+          CONTINUE;
+        END IF;
+        _result := _applied[_count];
+        _result.record := CASE WHEN _shown THEN to_json(_given) END;
+      _allowed_bytes := _allowed_bytes - coalesce(octet_length(_result.record), 0);
+      IF _allowed_bytes < 0 THEN
+        RAISE program_limit_exceeded USING MESSAGE = 'switchback_reply_too_large';
+      END IF;
+      RETURN NEXT _result;
+      ELSE
+        _count := _count + 1;
+        _keys[_count] := k;
+        _had_rows[_count] := _present;
+        _had_counters[_count] := _counter;
+        IF _kind = 'PATCH' THEN
+          _given := (SELECT ROW(q."id", q."name", q."pay_history")::"switchbackfn_employees".record FROM (
+SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (old)" WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])
+) q WHERE q."id" = k.k1);
+        END IF;
+      END IF;
+
+      IF _kind <> 'PATCH' THEN
+        _given := NULL;
+      END IF;
+      IF _kind <> 'DELETE' THEN
+        _body := _bodies[_found.n]::jsonb;
+-- From _current and _body to _record, which may be another name for _current. Each transaction pays for every
+-- expression that it meets, so a PUT that gives each field plainly meets few.
+IF _current."id" IS NULL AND _body ?& ARRAY['id', 'name', 'pay_history']::text[] AND _body - ARRAY['id', 'name', 'pay_history']::text[] = '{}' AND NOT (jsonb_typeof(_body -> 'pay_history') IN ('null')) THEN
+  _record := "switchbackfn_employees".populate(_current, _body);
+ELSE
+DECLARE
+  _implied jsonb;
+  _elements jsonb;
+  _is_put boolean := _current."id" IS NULL;
+  _held "switchbackfn_employees".record;
+  _unchanged text[] := '{}';
+BEGIN
+  IF _body - ARRAY['id', 'name', 'pay_history']::text[] <> '{}' THEN
+    RAISE invalid_parameter_value USING MESSAGE = format('the record has no field %s',
+      (SELECT string_agg(to_json(name)::text, ', ') FROM jsonb_object_keys(_body - ARRAY['id', 'name', 'pay_history']::text[]) name));
+  END IF;
+  IF _is_put THEN
+    IF NOT _body ?& ARRAY['id', 'name', 'pay_history']::text[] THEN
+      _implied := jsonb_build_object('id', k.k1);
+    IF NOT _body ? 'pay_history' THEN
+      _implied := _implied || jsonb_build_object('pay_history', ('[]'::jsonb)::jsonb::text);
+    END IF;
+      _body := _implied || _body;
+    END IF;
+  ELSIF jsonb_path_exists(_body, 'strict $.* ? (@.type() == "object")') THEN
+    _body := (SELECT jsonb_object_agg(key, "switchbackfn_employees".merge_patch(CASE WHEN jsonb_typeof(value) <> 'object' THEN NULL::jsonb
+WHEN key = 'pay_history' THEN to_jsonb(_current."pay_history")
+                END, value)) FROM jsonb_each(_body));
+  END IF;
+-- JSON does not tell all of a value. One that is sent back as it was shown stays as it is. In a patch, a null always clears.
+  IF jsonb_typeof(_body -> 'pay_history') IN ('null') THEN
+    _held := _current;
+    IF _is_put THEN
+      _held := CASE WHEN _is_unstored THEN _wanted[_count] ELSE (SELECT ROW(q."id", q."name", q."pay_history")::"switchbackfn_employees".record FROM (
+SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (old)" WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])
+) q WHERE q."id" = k.k1) END;
+    END IF;
+    IF (_is_put OR _body -> 'pay_history' <> 'null') AND "switchbackfn_employees".as_last_shown(_held."pay_history")::text = (_body -> 'pay_history')::text AND _implied -> 'pay_history' IS NULL THEN
+      _unchanged := _unchanged || 'pay_history'::text;
+    END IF;
+  END IF;
+  IF NOT _is_put AND jsonb_path_exists(_body, 'strict $.* ? (@.type() == "object")') THEN
+    _current := jsonb_populate_record(_current, "switchbackfn_employees".nulls_for_objects(_body));
+  END IF;
+  _record := "switchbackfn_employees".populate(_current, _body - _unchanged);
+-- It came as text, since its own null would pass for SQL's.
+  IF _implied ? 'pay_history' THEN
+    _record."pay_history" := _implied ->> 'pay_history';
+  END IF;
+-- Where SQL's null cannot be meant, JSON's is.
+  IF _is_put AND _body -> 'pay_history' = 'null' AND _implied -> 'pay_history' IS NULL THEN
+    _record."pay_history" := 'null';
+  END IF;
+IF 'pay_history' = ANY (_unchanged) THEN
+    _record."pay_history" := _held."pay_history";
+  END IF;
+
+END;
+END IF;
+IF (_record."id" = k.k1) IS NOT TRUE THEN
+  RAISE invalid_parameter_value USING MESSAGE = 'the key in the body is not the key in the path';
+END IF;
+      END IF;
+      _is_unstored := true;
+      _present := _kind <> 'DELETE';
+      _shown := _present;
+      _epoch := _found.fence;
+      _counter := _counter + 1;
+      _wanted[_count] := _given;
+      _applied[_count] := ROW(_found.n, _outcome, _epoch, _counter, NULL, NULL)::"switchbackfn_employees".result;
+    END LOOP;
+    EXIT WHEN _count = 0;
+    _rounds := _rounds + 1;
+
+    -- A record with no root row to lock, or one whose other tables plain SQL wrote, can have changed since the
+    -- look above. Every writer raises the counter, so this compare-and-set notices.
+    INSERT INTO "switchback_employees".versions AS v
+    SELECT k1, epoch, counter, 2 FROM unnest(_keys, _applied)
+    ON CONFLICT (k1) DO UPDATE SET epoch = excluded.epoch, counter = excluded.counter, mirrored = excluded.mirrored
+    WHERE v.counter = _had_counters[array_position(_keys, ROW(v."k1")::"switchbackfn_employees".key)];
+    GET DIAGNOSTICS _bumped = ROW_COUNT;
+    IF _bumped <> _count THEN
+      RAISE serialization_failure USING MESSAGE = 'another writer came first';
+    END IF;
+
+-- Our triggers skip a routed write, so they cannot tell its side. That matters only if a trigger of the user's writes a new table.
+    _ignored := set_config('switchback.under_way_490336133', concat(pg_catalog.concat('(storing ', pg_catalog.pg_sequence_last_value('"switchbackfn_employees".password'), ')'), current_setting('switchback.under_way_490336133', true)), true);
+
+    IF NOT (-- The scan is planned away. What stays is that the plan depends on the tables.
+("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)")))) THEN
+      _shared_only := "switchbackfn_employees".keeping_new_rows(_keys, _wanted);
+    END IF;
+-- Where a record is one row.
+-- Only an agent's own call comes here, so no storing is under way around it.
+    _ignored := concat(set_config('switchback.storing', pg_trigger_depth()::text, true), concat(CASE WHEN "switchback_employees".zone() IS NOT NULL THEN set_config('TimeZone', "switchback_employees".zone(), true) END,
+       set_config('DateStyle', "switchbackfn_employees".own_style('DateStyle'), true),
+       CASE WHEN "switchbackfn_employees".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', "switchbackfn_employees".own_style('IntervalStyle'), true) END,
+       CASE WHEN "switchbackfn_employees".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_employees".own_style('bytea_output'), true) END));
+    FOR _i IN 1 .. _count LOOP
+      k := _keys[_i];
+      _given := _wanted[_i];
+      _after := NULL;
+      IF _given."id" IS NULL THEN
+        DELETE FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[]);
+      ELSIF NOT _had_rows[_i] THEN
+        INSERT INTO "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" AS t ("id", "name", "pay_history") OVERRIDING SYSTEM VALUE VALUES (_given."id", _given."name", _given."pay_history") RETURNING "switchbackfn_employees".is_quiet('public.employees'), t."id", t."name", t."pay_history" INTO _stored, _after."id", _after."name", _after."pay_history";
+      ELSE
+        UPDATE "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t SET "name" = -- The server leaves a large value where it is only if it is given the row's own.
+CASE WHEN t."name" = _given."name" THEN t."name" ELSE _given."name" END, "pay_history" = CASE WHEN record_image_eq(ROW(t."pay_history"::jsonb), ROW(_given."pay_history"::jsonb)) THEN t."pay_history" ELSE _given."pay_history" END WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[]) AND record_image_ne(ROW(t."name", t."pay_history"), ROW(_given."name", _given."pay_history"))
+    RETURNING "switchbackfn_employees".is_quiet('public.employees'), t."id", t."name", t."pay_history" INTO _stored, _after."id", _after."name", _after."pay_history";
+        IF NOT FOUND THEN
+          SELECT t."id", t."name", t."pay_history" INTO _after FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[]);
+        END IF;
+      END IF;
+      _records[_i] := _after;
+    END LOOP;
+    _ignored := concat(set_config('switchback.storing', '', true), concat(CASE WHEN "switchback_employees".zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END,
+       set_config('DateStyle', 'ISO, YMD', true),
+       CASE WHEN "switchbackfn_employees".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', 'postgres', true) END,
+       CASE WHEN "switchbackfn_employees".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', 'hex', true) END));
+    _ignored := set_config('switchback.under_way_490336133', regexp_replace(current_setting('switchback.under_way_490336133'), '[(]storing [0-9]*[)]', ''), true);
+    IF current_setting('switchback.last_note_490336133', true) <> '' THEN
+      _ignored := "switchbackfn_employees".mirror_noted(false, ARRAY(SELECT unnest(_keys) EXCEPT SELECT unnest(_shared_only)));
+    END IF;
+    -- The form for a set costs about as much to start as that for one record costs three times.
+    IF _count > 3 THEN
+      _ignored := "switchbackfn_employees".mirror_forward(_keys, _records);
+    ELSE
+      FOR _i IN 1 .. _count LOOP
+        _ignored := "switchbackfn_employees".mirror_one(_keys[_i], _records[_i]);
+      END LOOP;
+    END IF;
+  IF current_setting('switchback.last_note_490336133', true) <> '' AND concat(current_setting('switchback.under_way_490336133', true)) = '' THEN
+    _ignored := "switchbackfn_employees".mirror_noted(false);
+  END IF;
+    FOR _i IN 1 .. _count LOOP
+      k := _keys[_i];
+      _after := _records[_i];
+      _result := _applied[_i];
+      _result.record := to_json(_after);
+      _allowed_bytes := _allowed_bytes - coalesce(octet_length(_result.record), 0);
+      IF _allowed_bytes < 0 THEN
+        RAISE program_limit_exceeded USING MESSAGE = 'switchback_reply_too_large';
+      END IF;
+      RETURN NEXT _result;
+    END LOOP;
+
+    EXIT WHEN _later IS NULL;
+    -- The commit checks the last round.
+    _ignored := "switchbackfn_employees".require_deferred_rules();
+    _left := _later;
+    _later := NULL;
+    _keys := NULL;
+    _wanted := NULL;
+    _applied := NULL;
+    _records := NULL;
+  END LOOP;
+
+  -- Only now do the writes' locks keep new triggers and rules out.
+  IF _rounds > 0 THEN
+    IF NOT (-- The scan is planned away. What stays is that the plan depends on the tables.
+("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"))) AND NOT "switchbackfn_employees".runs_users_code_when_planned() AND NOT -- The scans read nothing. They make the plan depend on the tables, and on partitions only if they are not planned away.
+("switchbackfn_employees".was_bypassed() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"))) AND true) OR (CASE WHEN _rules <> '{}' THEN _rules <> "switchbackfn_employees".folding_rules() ELSE false END) THEN
+      RAISE serialization_failure USING MESSAGE = 'the tables have just changed';
+    END IF;
+  END IF;
+  RETURN NEXT ROW(0, 'ROUNDS', 0::bigint, _rounds::bigint, NULL, NULL)::"switchbackfn_employees".result;
+  -- The zone is for the user's deferred triggers, which fire after this call. A SET clause would undo a local setting before that.
+  _ignored := concat(CASE WHEN "switchback_employees".zone() IS NOT NULL THEN set_config('TimeZone', "switchback_employees".zone(), true) END,
+-- An expression for the end of a call that fires the user's triggers, which may have hidden the server's warnings.
+CASE WHEN current_setting('client_min_messages') = 'error' THEN set_config('client_min_messages', 'warning', false) END);
+END $_$;
+
 CREATE FUNCTION switchbackfn_employees.set_list(_assignments text[], _columns bit varying) RETURNS text
     LANGUAGE plpgsql IMMUTABLE
     AS $$
@@ -6054,6 +6478,82 @@ BEGIN
     UNION
     SELECT 'operator', NULL::name, m[1]::name FROM regexp_matches(_bare, '[-+*/<>=~!@#%^&|`?]+', 'g') m;
 END $_$;
+
+CREATE FUNCTION switchbackfn_employees.would_store(k switchbackfn_employees.key, _record switchbackfn_employees.record, _rules smallint[], _must_fit boolean) RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+#variable_conflict use_column
+BEGIN
+  IF 4 <= ANY (_rules[1:3]) THEN
+    IF EXISTS (SELECT FROM (SELECT *, true AS _present FROM (WITH record AS (SELECT r."id" AS "id", r."name" AS "name", r."pay_history" AS "pay_history" FROM (SELECT (_record).*) r WHERE r."id" IS NOT NULL)
+SELECT q."id"::bigint AS "id", q."name"::text AS "name", q."pay_history"::jsonb AS "pay_history" FROM (
+SELECT "id", "name", "pay_history" FROM record
+) q) t) w
+               FULL JOIN (SELECT *, true AS _present FROM (-- Planned by itself, or a join might read the whole of another index for the sake of its order.
+SELECT "id", "name", "pay_history" FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE t."id" = k.k1 OFFSET 0) t) h USING ("id")
+               WHERE w._present IS NULL OR h._present IS NULL OR _rules[1] >= 4 AND record_image_ne(ROW(w."id"), ROW(h."id"::bigint)) OR _rules[2] >= 4 AND record_image_ne(ROW(w."name"), ROW(h."name"::text)) OR _rules[3] >= 4 AND record_image_ne(ROW(w."pay_history"), ROW(h."pay_history"::jsonb))) THEN
+      RETURN false;
+    END IF;
+  END IF;
+  -- The layout's own query reads the rows that the tables would hold, which here have the tables' names.
+  IF _record."id" IS NOT NULL AND (
+    WITH _rows_0 AS MATERIALIZED (WITH record AS (SELECT r."id" AS "id", r."name" AS "name", r."pay_history" AS "pay_history" FROM (SELECT (_record).*) r WHERE r."id" IS NOT NULL)
+SELECT q."id"::bigint AS "id", q."name"::text AS "name", q."pay_history"::jsonb AS "pay_history" FROM (
+SELECT "id", "name", "pay_history" FROM record
+) q),
+"employees" AS (SELECT t."id"::bigint AS "id", t."name"::text AS "name", t."pay_history"::jsonb AS "pay_history" FROM _rows_0 t)
+    SELECT true AND
+-- An entry of a B-tree may have 2,704 bytes.
+NOT EXISTS (SELECT FROM _rows_0 t WHERE (t."id" = k.k1 AND (_rules[1] & 1 = 0 OR num_nulls(t."id") = 0) AND (_rules[2] & 1 = 0 OR num_nulls(t."name") = 0) AND (_rules[3] & 1 = 0 OR num_nulls(t."pay_history") = 0) AND CASE WHEN _rules[1] & 2 > 0 THEN coalesce(pg_column_size(t."id"), 0) ELSE 0 END + CASE WHEN _rules[2] & 2 > 0 THEN coalesce(pg_column_size(t."name"), 0) ELSE 0 END + CASE WHEN _rules[3] & 2 > 0 THEN coalesce(pg_column_size(t."pay_history"), 0) ELSE 0 END < 2000) IS NOT TRUE)
+AND NOT EXISTS (SELECT FROM "employees" GROUP BY "id" HAVING count(*) > 1) AND record_image_eq((SELECT ROW(q."id", q."name", q."pay_history")::"switchbackfn_employees".record FROM (
+SELECT r."id" AS "id", r."name" AS "name", r."pay_history" AS "pay_history" FROM (
+SELECT "id", "name", "pay_history" FROM "employees"
+) r
+) q WHERE q."id" = k.k1), _record)) IS NOT TRUE THEN
+    RETURN false;
+  END IF;
+  IF _must_fit THEN
+  IF 4 <= ANY (_rules[4:6]) THEN
+    IF EXISTS (SELECT FROM (SELECT *, true AS _present FROM (WITH record AS (SELECT r."id" AS "id", r."name" AS "name", r."pay_history" AS "pay_history" FROM (SELECT (_record).*) r WHERE r."id" IS NOT NULL)
+SELECT q."employee_id"::bigint AS "employee_id", q."period"::text AS "period", q."gross"::numeric AS "gross" FROM (
+SELECT r.id AS employee_id, p.* FROM record r, jsonb_to_recordset(r.pay_history) p(period text, gross numeric)
+) q) t) w
+               FULL JOIN (SELECT *, true AS _present FROM (-- Planned by itself, or a join might read the whole of another index for the sake of its order.
+SELECT "employee_id", "period", "gross" FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" t WHERE t."employee_id" = k.k1 OFFSET 0) t) h USING ("employee_id", "period")
+               WHERE w._present IS NULL OR h._present IS NULL OR _rules[4] >= 4 AND record_image_ne(ROW(w."employee_id"), ROW(h."employee_id"::bigint)) OR _rules[5] >= 4 AND record_image_ne(ROW(w."period"), ROW(h."period"::text)) OR _rules[6] >= 4 AND record_image_ne(ROW(w."gross"), ROW(h."gross"::numeric))) THEN
+      RETURN false;
+    END IF;
+  END IF;
+  -- The layout's own query reads the rows that the tables would hold, which here have the tables' names.
+  IF _record."id" IS NOT NULL AND (
+    WITH _rows_0 AS MATERIALIZED (WITH record AS (SELECT r."id" AS "id", r."name" AS "name", r."pay_history" AS "pay_history" FROM (SELECT (_record).*) r WHERE r."id" IS NOT NULL)
+SELECT q."id"::bigint AS "id", q."name"::text AS "name", q."pay_history"::jsonb AS "pay_history" FROM (
+SELECT "id", "name", "pay_history" FROM record
+) q),
+"employees" AS (SELECT t."id"::bigint AS "id", t."name"::text AS "name", t."pay_history"::jsonb AS "pay_history" FROM _rows_0 t),
+_rows_1 AS MATERIALIZED (WITH record AS (SELECT r."id" AS "id", r."name" AS "name", r."pay_history" AS "pay_history" FROM (SELECT (_record).*) r WHERE r."id" IS NOT NULL)
+SELECT q."employee_id"::bigint AS "employee_id", q."period"::text AS "period", q."gross"::numeric AS "gross" FROM (
+SELECT r.id AS employee_id, p.* FROM record r, jsonb_to_recordset(r.pay_history) p(period text, gross numeric)
+) q),
+"pay_periods" AS (SELECT t."employee_id"::bigint AS "employee_id", t."period"::text AS "period", t."gross"::numeric AS "gross" FROM _rows_1 t)
+    SELECT true AND
+-- An entry of a B-tree may have 2,704 bytes.
+NOT EXISTS (SELECT FROM _rows_1 t WHERE (t."employee_id" = k.k1 AND (_rules[4] & 1 = 0 OR num_nulls(t."employee_id") = 0) AND (_rules[5] & 1 = 0 OR num_nulls(t."period") = 0) AND (_rules[6] & 1 = 0 OR num_nulls(t."gross") = 0) AND CASE WHEN _rules[4] & 2 > 0 THEN coalesce(pg_column_size(t."employee_id"), 0) ELSE 0 END + CASE WHEN _rules[5] & 2 > 0 THEN coalesce(pg_column_size(t."period"), 0) ELSE 0 END + CASE WHEN _rules[6] & 2 > 0 THEN coalesce(pg_column_size(t."gross"), 0) ELSE 0 END < 2000) IS NOT TRUE)
+AND NOT EXISTS (SELECT FROM "pay_periods" GROUP BY "employee_id", "period" HAVING count(*) > 1) AND record_image_eq((SELECT ROW(q."id", q."name", q."pay_history")::"switchbackfn_employees".record FROM (
+SELECT r."id" AS "id", r."name" AS "name", r."pay_history" AS "pay_history" FROM (
+SELECT e.id, e.name,
+       to_jsonb(ARRAY(SELECT p FROM (SELECT period, gross FROM pay_periods WHERE employee_id = e.id) p
+                      ORDER BY period)) AS pay_history
+FROM employees e
+) r
+) q WHERE q."id" = k.k1), _record)) IS NOT TRUE THEN
+    RETURN false;
+  END IF;
+  END IF;
+  RETURN true;
+EXCEPTION WHEN OTHERS THEN
+  RETURN false;
+END $$;
 
 CREATE FUNCTION switchbackfn_employees.write(_kinds text[], _parts text[], _epochs bigint[], _bodies text[], _if_match text[], _if_none_match text[], _atomic boolean, _row_wait_ms integer) RETURNS SETOF switchbackfn_employees.result
     LANGUAGE plpgsql

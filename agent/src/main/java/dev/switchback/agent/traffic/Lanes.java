@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
@@ -31,7 +32,7 @@ public final class Lanes {
     private static final int GROUP_REQUESTS = 128;
     private static final int GROUP_BYTES = 4 << 20;
 
-    /** Writes to one record run one after another, which the rest of their group waits for. */
+    /** Unless they are folded, writes to one record run one after another, which the rest of their group waits for. */
     private static final int WRITES_TO_ONE_RECORD = 4;
 
     /** With more than this waiting, a record is falling behind. It then gets a group to itself, and one commit for many. */
@@ -40,6 +41,7 @@ public final class Lanes {
     private static final int WRITES_TO_A_RECORD_ALONE = 32;
 
     private final IntSupplier width;
+    private final BooleanSupplier folds;
     private final int mostSharedGroups;
     private final Gathering gathering;
     private final Executor threads;
@@ -50,18 +52,30 @@ public final class Lanes {
     private final Set<List<Pending>> sharedGroups = Collections.newSetFromMap(new IdentityHashMap<>());
     private long singlyUntilNanos = System.nanoTime();
 
-    /**
-     * @param mostSharedGroups past this many, a lane takes only a full group, or a request that goes alone anyway
-     * @param headStart how long a running group has the store to itself, unless many are waiting
-     * @param run must answer each request, but may do so after it returns. Its records stay taken until it is released.
-     */
     public Lanes(
             IntSupplier width,
             int mostSharedGroups,
             Duration headStart,
             Executor threads,
             Consumer<List<Pending>> run) {
+        this(width, () -> false, mostSharedGroups, headStart, threads, run);
+    }
+
+    /**
+     * @param folds whether the store folds a group's writes to one record, so that the others do not wait for each
+     * @param mostSharedGroups past this many, a lane takes only a full group, or a request that goes alone anyway
+     * @param headStart how long a running group has the store to itself, unless many are waiting
+     * @param run must answer each request, but may do so after it returns. Its records stay taken until it is released.
+     */
+    Lanes(
+            IntSupplier width,
+            BooleanSupplier folds,
+            int mostSharedGroups,
+            Duration headStart,
+            Executor threads,
+            Consumer<List<Pending>> run) {
         this.width = width;
+        this.folds = folds;
         this.mostSharedGroups = mostSharedGroups;
         this.gathering = new Gathering(headStart);
         this.threads = threads;
@@ -189,8 +203,9 @@ public final class Lanes {
 
     private List<Pending> nextGroup() {
         boolean mayShare = sharedGroups.size() < mostSharedGroups || queue.size() >= GROUP_REQUESTS;
-        List<Pending> group = choose(next -> mayShare || goesAlone(next), WRITES_TO_ONE_RECORD);
-        if (group.isEmpty() || goesAlone(group.getFirst()) || queue.size() <= BACKLOG) {
+        boolean folded = folds.getAsBoolean();
+        List<Pending> group = choose(next -> mayShare || goesAlone(next), folded ? GROUP_REQUESTS : WRITES_TO_ONE_RECORD);
+        if (folded || group.isEmpty() || goesAlone(group.getFirst()) || queue.size() <= BACKLOG) {
             return group;
         }
         // Only the oldest request's record, so that a hot one cannot keep the last lane from the others.

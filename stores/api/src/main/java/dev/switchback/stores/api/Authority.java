@@ -4,6 +4,7 @@ import dev.switchback.protocol.data.ListRequest;
 import dev.switchback.protocol.data.Operation;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /** A shard's side of routed reads and writes. Each call is one transaction. */
 public interface Authority {
@@ -25,6 +26,24 @@ public interface Authority {
      * @param rowWait how long to wait for a record that someone else has locked
      */
     Answers write(List<Operation> writes, Duration rowWait);
+
+    /**
+     * As {@link #write}, with reads along that have no conditions. The replies to the writes come first. Empty if the store has done
+     * nothing, because it takes no reads along for now.
+     */
+    default Optional<Answers> serve(List<Operation> writes, List<Operation> gets, Duration rowWait) {
+        return Optional.empty();
+    }
+
+    /** Whether {@link #serve} is likely to answer. */
+    default boolean takesReadsAlong() {
+        return false;
+    }
+
+    /** Whether a group's many writes to one record are likely to cost little more than one. */
+    default boolean foldsWrites() {
+        return false;
+    }
 
     /** Applies all of the writes or none. */
     Answers writeAtomically(List<Operation> writes, Duration rowWait);

@@ -72,7 +72,7 @@ class OneRecordTest {
                 Rig set = shape.adopt()) {
             lone.database.alter("DROP FUNCTION " + CODE + "write, " + CODE + "read");
             // As an earlier release left it.
-            set.database.alter("DROP FUNCTION " + CODE + "write_one, " + CODE + "read_one");
+            set.database.alter("DROP FUNCTION " + CODE + "write_one, " + CODE + "read_one, " + CODE + "serve");
             Random random = new Random(shape.name().hashCode());
             Set<String> met = new TreeSet<>();
             for (int step = 0; step < 250; step++) {
@@ -200,7 +200,7 @@ class OneRecordTest {
                 someTags(rig, key, random));
     }
 
-    private static List<String> someTags(Rig rig, String key, Random random) {
+    static List<String> someTags(Rig rig, String key, Random random) {
         return switch (key.equals("x") ? -1 : random.nextInt(12)) {
             case 0 -> List.of("*");
             case 1 -> List.of("9.9");

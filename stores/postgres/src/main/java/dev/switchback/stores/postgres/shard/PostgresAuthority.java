@@ -33,9 +33,10 @@ import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Calls the functions of routed.sql. */
+/** Calls the functions of routed.sql and tick.sql. */
 final class PostgresAuthority implements Authority {
     /** A router's page ends there too. */
     private static final int LIST_BYTES = 1 << 20;
@@ -45,6 +46,15 @@ final class PostgresAuthority implements Authority {
 
     /** Other requests may be queueing behind the one that waits. */
     private static final Duration STANDBYS_WAIT = Duration.ofMillis(1_500);
+
+    /** Each call that the store declines costs a further one. */
+    private static final Duration DECLINES_FOR = Duration.ofSeconds(10);
+
+    /** Renewed by each long group that the store cannot fold. */
+    private static final Duration UNFOLDED_FOR = Duration.ofSeconds(1);
+
+    /** The other requests of a group can wait for so many rounds of storing. */
+    private static final int FEW_ROUNDS = 4;
 
     private static final Set<String> APPLIED = Set.of("CREATED", "UPDATED", "DELETED");
     private static final String MIRRORED = "MIRRORED";
@@ -58,6 +68,9 @@ final class PostgresAuthority implements Authority {
     private final String list;
     private final String listWithOptions;
     private final String write;
+    private final String serve;
+    private volatile long declinesUntilNanos = System.nanoTime();
+    private volatile long unfoldedUntilNanos = System.nanoTime();
 
     PostgresAuthority(DatasetShard datasetShard, CommitMode ending) {
         this.datasetShard = datasetShard;
@@ -70,6 +83,7 @@ final class PostgresAuthority implements Authority {
         listWithOptions = ReplyLimit.query(template.fill("${code}.list(?::text[], ?, ?, ?, ?::integer, ?::integer)"));
         write = ReplyLimit.query(
                 template.fill("${code}.write(?::text[], ?::text[], ?, ?::text[], ?::text[], ?::text[], ?, ?)"));
+        serve = template.fill("SELECT * FROM ${code}.serve(?::text[], ?::text[], ?, ?::text[], ?::text[], ?::text[], ?, ?)");
     }
 
     /** {@code number} counts the operations from 1. Only the row that says that the records are mirrored has {@code wroteMore}. */
@@ -180,7 +194,7 @@ final class PostgresAuthority implements Authority {
         if (writes.size() == 1 && lone.areInstalled() && !codeSwapGate.isShut()) {
             Optional<LoneCalls.Answer> answer = writing(
                     writes,
-                    false,
+                    true,
                     allowed -> call(
                             datasetShard.server()::foreground,
                             session -> lone.write(session, ending, writes.getFirst(), rowWait, allowed)));
@@ -188,7 +202,51 @@ final class PostgresAuthority implements Authority {
                 return alone(answer.get());
             }
         }
-        return separately(callWrite(writes, false, rowWait));
+        return serve(writes, List.of(), rowWait).orElseGet(() -> separately(callWrite(writes, false, rowWait)));
+    }
+
+    @Override
+    public Optional<Answers> serve(List<Operation> writes, List<Operation> gets, Duration rowWait) {
+        if (!takesReadsAlong()) {
+            return Optional.empty();
+        }
+        List<Operation> all = Stream.concat(writes.stream(), gets.stream()).toList();
+        List<Row> rows = writing(
+                writes,
+                all.size() == 1,
+                allowed -> Errors.unlessUndefined(
+                        true,
+                        () -> call(
+                                datasetShard.server()::foreground,
+                                serve,
+                                texts(writes, each -> each.kind().name()),
+                                keyParts(all),
+                                epochs(all),
+                                texts(writes, Operation::body),
+                                texts(writes, each -> tags(each.ifMatch())),
+                                texts(writes, each -> tags(each.ifNoneMatch())),
+                                (int) rowWait.toMillis(),
+                                allowed),
+                        List::of));
+        if (rows.isEmpty()) {
+            declinesUntilNanos = System.nanoTime() + DECLINES_FOR.toNanos();
+            return Optional.empty();
+        }
+        long rounds = rows.getFirst().version().counter();
+        if (rounds > FEW_ROUNDS && rounds > writes.size() / FEW_ROUNDS) {
+            unfoldedUntilNanos = System.nanoTime() + UNFOLDED_FOR.toNanos();
+        }
+        return Optional.of(separately(rows.subList(1, rows.size())));
+    }
+
+    @Override
+    public boolean takesReadsAlong() {
+        return ending.equals(CommitMode.BY_ITSELF) && System.nanoTime() - declinesUntilNanos >= 0;
+    }
+
+    @Override
+    public boolean foldsWrites() {
+        return takesReadsAlong() && System.nanoTime() - unfoldedUntilNanos >= 0;
     }
 
     @Override
@@ -199,7 +257,7 @@ final class PostgresAuthority implements Authority {
     private List<Row> callWrite(List<Operation> writes, boolean atomic, Duration rowWait) {
         return writing(
                 writes,
-                atomic,
+                atomic || writes.size() == 1,
                 allowed -> call(
                         ending,
                         datasetShard.server()::foreground,
@@ -216,13 +274,13 @@ final class PostgresAuthority implements Authority {
     }
 
     /** {@code call} takes the bytes that its reply is allowed. */
-    private <T> T writing(List<Operation> writes, boolean atomic, LongFunction<T> call) {
+    private <T> T writing(List<Operation> writes, boolean isOneRequest, LongFunction<T> call) {
         long expectedBytes = ReplyLimit.USUAL_BYTES;
         for (Operation each : writes) {
             expectedBytes += each.body() == null ? 0 : each.body().length();
         }
         try {
-            return ReplyLimit.within(datasetShard.server(), expectedBytes, atomic || writes.size() == 1, call);
+            return ReplyLimit.within(datasetShard.server(), expectedBytes, isOneRequest, call);
         } catch (StoreException e) {
             if (e.kind() == StoreException.Kind.LOST) {
                 doubt(writes, e.getCause() instanceof SQLWarning);

@@ -191,7 +191,7 @@ public record RecordForm(
     }
 
     /** A query for the layout's records. The server leaves out the work for the jsonb arrays, since nothing reads them. */
-    String query(Mapping mapping) {
+    public String query(Mapping mapping) {
         String list = eachField(
                 field -> tableOf(field.name())
                         .map(table -> rowsOf(table, mapping))

@@ -143,7 +143,7 @@ public final class LayoutCode implements RecordCode {
     }
 
     /** A query: the rows that the table holds for the key {@code k}. */
-    String heldForKey(MappedTable table) {
+    public String heldForKey(MappedTable table) {
         return scopeOf(table).render("codegen/record/layout#rows_of_key");
     }
 

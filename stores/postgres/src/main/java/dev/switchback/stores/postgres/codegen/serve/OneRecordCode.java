@@ -131,7 +131,8 @@ public record OneRecordCode(Blueprint blueprint, RecordForm form) {
         return isOneRow() ? ofRoot(template) : template.with("isQuiet", "false").with("update", "");
     }
 
-    private SqlTemplate ofRoot(SqlTemplate template) {
+    /** Adds the statements that write {@code _given} to the root row, and return it into {@code _after}. */
+    SqlTemplate ofRoot(SqlTemplate template) {
         MappedTable root = blueprint.old().root();
         List<String> assigned = Table.names(assigned());
         List<String> fields = Table.names(fieldsOfRoot());
@@ -145,12 +146,13 @@ public record OneRecordCode(Blueprint blueprint, RecordForm form) {
                 .with("values", form.stored("_given.", root.stored()))
                 .with("fields", Sql.columns("t.", fields))
                 .with("targets", Sql.columns("_after.", fields));
-        SqlTemplate row = named.with("returned", named.render(TEMPLATES + "returned"));
+        SqlTemplate returning = named.with("returned", named.render(TEMPLATES + "returned"));
+        SqlTemplate row = returning.with("bareUpdate", returning.render(TEMPLATES + "bare_update")).with("insert", returning.render(TEMPLATES + "insert"));
         return row.with("isQuiet", row.render(TEMPLATES + "is_quiet")).with("update", row.render(TEMPLATES + "update"));
     }
 
     /** During a migration, no type can change. */
-    private String typesHold(SqlTemplate template) {
+    String typesHold(SqlTemplate template) {
         return blueprint.next() == null ? template.fill("${code}.types_hold()") : "true";
     }
 
@@ -167,7 +169,7 @@ public record OneRecordCode(Blueprint blueprint, RecordForm form) {
                 .toList();
     }
 
-    private boolean isOneRow() {
+    boolean isOneRow() {
         return rootIsItsFields() && form.whole().isEmpty();
     }
 

@@ -17,7 +17,8 @@ import java.util.stream.Stream;
 
 /** Fills in requested.sql. */
 record RequestedRecord(Blueprint blueprint, LayoutCode layouts) {
-    String statements() {
+    /** {@code held} is an expression for the record that a PUT replaces. */
+    String statements(String held) {
         Mapping old = blueprint.old();
         List<String> keyFields = blueprint.keys().slicing().keyColumns();
         List<String> wholeFields =
@@ -43,7 +44,7 @@ record RequestedRecord(Blueprint blueprint, LayoutCode layouts) {
                         lossyFields().isEmpty()
                                 ? "jsonb_populate_record"
                                 : blueprint.template().fill("${code}.populate"))
-                .with("findUnchanged", findUnchanged())
+                .with("findUnchanged", findUnchanged(held))
                 .with(
                         "readableBody",
                         readable(
@@ -144,13 +145,13 @@ record RequestedRecord(Blueprint blueprint, LayoutCode layouts) {
                                 });
     }
 
-    private String findUnchanged() {
+    private String findUnchanged(String held) {
         if (lossyFields().isEmpty()) {
             return "";
         }
         return blueprint
                 .template()
-                .with("loadOld", layouts.loadOne(blueprint.pins().records(blueprint.old())))
+                .with("held", held)
                 .with("mayBeLossy", mayBeLossy())
                 .with("comparisons", Sql.lines(lossyFields(), field -> render("is_unchanged", field)))
                 .render("codegen/serve/requested#find_unchanged");

@@ -38,15 +38,13 @@ public record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
                         "_keys",
                         "_given");
         SqlTemplate ofRow = loadingByCall(template);
+        SqlTemplate ofKey = new UntriggeredWrites(blueprint)
+                .aroundRequest(shared.with("afterAsRead", asRead(shared, "_after")), "ARRAY[k]");
         return template.render("codegen/serve/requested#functions") + "\n"
                 + template.with("leave", template.with("hasNoSetClause", false).render("codegen/serve/routed#leave"))
                         .with("keptChecks", old.adopted() ? arraysKept(keyFields) : mappedKept())
                         .with("tiesKept", StoreCode.ofOld(blueprint, layouts).tiesKept())
-                        .with(
-                                "storeRound",
-                                old.adopted()
-                                        ? template.render("codegen/serve/routed#store_round")
-                                        : template.fill("${code}.store_requests(_keys, _given)"))
+                        .with("storeRound", storeRound(blueprint, template, "_given"))
                         .with(
                                 "mirrorForward",
                                 moving
@@ -74,9 +72,17 @@ public record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
                         .with("loadAuthorityOfRow", loadAuthority(ofRow))
                         .render("codegen/serve/routed#functions")
                 + "\n"
-                + new OneRecordCode(blueprint, layouts.form())
-                        .functions(new UntriggeredWrites(blueprint)
-                                .aroundRequest(shared.with("afterAsRead", asRead(shared, "_after")), "ARRAY[k]"));
+                + new OneRecordCode(blueprint, layouts.form()).functions(ofKey)
+                + "\n"
+                + new TickCode(blueprint, layouts).functions(ofKey.with("loadAuthority", loadAuthority(shared)));
+    }
+
+    /** An expression that stores the records in the array {@code given}, which have the keys {@code _keys}. */
+    static String storeRound(Blueprint blueprint, SqlTemplate template, String given) {
+        SqlTemplate named = template.with("given", given);
+        return blueprint.old().adopted()
+                ? named.render("codegen/serve/routed#store_round")
+                : named.fill("${code}.store_requests(_keys, ${given})");
     }
 
     /** What the functions for a set and those for one record have in common. */
@@ -89,16 +95,17 @@ public record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
                 .with("rootIsPartitioned", blueprint.old().root().table().partitioned())
                 .with("shownEpoch", new LeastEpoch(blueprint).shown())
                 .with("amendedEpoch", move == null ? 0 : move.leastEpoch());
-        return template.with(
+        String loadOld = layouts.loadOne(blueprint.pins().records(blueprint.old()));
+        return template.with("counter", "coalesce(v.counter, 0)").with(
                         "showAmendedEpoch",
                         move == null ? "" : template.render("codegen/serve/one_record#show_amended_epoch"))
-                .with("loadOld", layouts.loadOne(blueprint.pins().records(blueprint.old())))
+                .with("loadOld", loadOld)
                 .with(
                         "loadNew",
                         migration == null
                                 ? ""
                                 : layouts.loadOne(blueprint.pins().records(migration.next())))
-                .with("requesting", new RequestedRecord(blueprint, layouts).statements())
+                .with("requesting", new RequestedRecord(blueprint, layouts).statements(loadOld))
                 .with("deferredTriggers", new Effects(blueprint).deferredTriggers())
                 .with(
                         "givesRecord",

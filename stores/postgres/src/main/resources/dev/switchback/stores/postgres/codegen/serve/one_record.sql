@@ -248,9 +248,15 @@ ${decide}
 
 -- name: update
 ${beginStoring}
-    UPDATE ${root} t SET ${assignments} WHERE ${rootMatches} AND record_image_ne(ROW(${held}), ROW(${wanted}))
-    RETURNING ${returned};
+    ${bareUpdate}
 ${endStoring}
+
+-- name: bare_update
+UPDATE ${root} t SET ${assignments} WHERE ${rootMatches} AND record_image_ne(ROW(${held}), ROW(${wanted}))
+    RETURNING ${returned};
+
+-- name: insert
+INSERT INTO ${root} AS t (${names}) OVERRIDING SYSTEM VALUE VALUES (${values}) RETURNING ${returned};
 
 -- name: insert_or_delete_row
     IF _quiet AND _answer.outcome <> 'UPDATED' THEN
@@ -259,7 +265,7 @@ ${beginStoring}
         DELETE FROM ${root} t WHERE ${rootMatches};
         _stored := false;
       ELSE
-        INSERT INTO ${root} AS t (${names}) OVERRIDING SYSTEM VALUE VALUES (${values}) RETURNING ${returned};
+        ${insert}
         _stored := FOUND AND _stored;
       END IF;
 ${endStoring}

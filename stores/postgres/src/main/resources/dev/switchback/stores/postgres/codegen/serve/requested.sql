@@ -117,7 +117,7 @@ _current.${firstKeyField} IS NULL AND _body ?& ${fieldNames} AND _body - ${field
   IF ${mayBeLossy} THEN
     _held := _current;
     IF _is_put THEN
-      _held := ${loadOld};
+      _held := ${held};
     END IF;
 ${comparisons}
   END IF;

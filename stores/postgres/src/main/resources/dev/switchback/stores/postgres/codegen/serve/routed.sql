@@ -289,7 +289,7 @@ END $switchback$;
 (${code}.load_${side}(ARRAY[ROW(${keyOfK})::${code}.key]))[1]
 
 -- name: store_round
-CASE cardinality(_keys) WHEN 1 THEN ${code}.store_old_one(_keys[1], _given[1]) ELSE ${code}.store_old(_keys, _given) END
+CASE cardinality(_keys) WHEN 1 THEN ${code}.store_old_one(_keys[1], ${given}[1]) ELSE ${code}.store_old(_keys, ${given}) END
 
 -- name: after_mirror
     -- Mirroring may have set off triggers on the new tables, and the reply must show what they write.
@@ -315,7 +315,7 @@ ${query}
 -- tags_stand reads the catalog. A version that is about to be replaced gets a mark that no tag can spell.
 ARRAY['*', CASE WHEN (array_remove(${asked}if_match || ${asked}if_none_match, '*') <> '{}') IS TRUE
                 THEN concat(CASE WHEN NOT ${code}.tags_stand() THEN ',' END,
-                            ${shownEpoch}, '.', coalesce(v.counter, 0)) END]
+                            ${shownEpoch}, '.', ${counter}) END]
 
 -- name: outcome
 -- A root row that a mapping's query leaves out is no record. Still, a write that must create one may not overwrite it.

@@ -1,0 +1,133 @@
+-- Whether a state of a record, which the next write replaces in the same transaction, may go unstored. It may only where nobody
+-- could tell: the tables would surely take it and give it back as it is, and no subscriber would miss it.
+-- All this only ever says yes. At any doubt the state is stored, and the server decides.
+
+-- name: functions
+-- For each column of the tables, the sum of what holds for it:
+--   1  it is NOT NULL;
+--   2  it is in an index that refuses only a long value;
+--   4  it is under another rule, which a state meets if it leaves the stored rows, and this column of them, as they are.
+-- Null if a table has other columns than these functions know, a check that a stored row may fail, or is published.
+CREATE FUNCTION ${code}.folding_rules_now() RETURNS smallint[] LANGUAGE plpgsql AS $switchback$
+BEGIN
+  RETURN (
+    WITH own(n, id, columns, identity) AS (VALUES ${tables}),
+    indexes AS (
+      SELECT indrelid, indkey::smallint[] || ARRAY(
+               SELECT m[1]::smallint FROM regexp_matches(concat(indexprs, indpred), ':varattno (\d+)', 'g') m) AS numbers,
+             indexprs IS NULL AND indpred IS NULL AND amname IN ('btree', 'hash', 'gin', 'brin') AND NOT indisexclusion
+               AND (NOT indisunique OR indisprimary AND ${code}.column_names(indrelid, (indkey::smallint[])[:indnkeyatts - 1]) @> own.identity) AS is_plain
+      FROM own JOIN pg_index ON indrelid = own.id JOIN pg_class c ON c.oid = indexrelid JOIN pg_am am ON am.oid = c.relam),
+    checks AS (SELECT c.* FROM own JOIN pg_constraint c ON conrelid = own.id WHERE contype = 'c'),
+    -- By way of their triggers, since no index finds a key by its parent. In plain tables, a key from one to a root only ties it to its record.
+    keys AS (
+      SELECT k.* FROM own JOIN pg_trigger ON tgrelid = own.id JOIN pg_constraint k ON k.oid = tgconstraint
+      WHERE contype = 'f' AND NOT (conrelid IN (SELECT id FROM own) AND confrelid = ANY (${roots}))),
+    guards(id, numbers) AS (
+      SELECT indrelid, numbers FROM indexes WHERE NOT is_plain
+      UNION ALL SELECT conrelid, coalesce(conkey, '{0}') FROM checks
+      UNION ALL SELECT conrelid, conkey FROM keys
+      UNION ALL SELECT confrelid, confkey FROM keys)
+    SELECT array_agg((
+             attnotnull::integer
+             + 2 * EXISTS (SELECT FROM indexes WHERE indrelid = attrelid AND attnum = ANY (numbers))::integer
+             + 4 * EXISTS (SELECT FROM guards g WHERE g.id = attrelid AND numbers && ARRAY[attnum, 0]::smallint[])::integer)::smallint
+           ORDER BY own.n, attnum)
+    FROM own JOIN pg_attribute ON attrelid = own.id AND attnum > 0 AND NOT attisdropped
+    WHERE (SELECT bool_and(columns = ARRAY(
+             SELECT attname::text FROM pg_attribute WHERE attrelid = id AND attnum > 0 AND NOT attisdropped AND attgenerated = '' ORDER BY attnum)) FROM own)
+      AND NOT EXISTS (SELECT FROM checks WHERE NOT convalidated OR conbin::text ~ 'SQLVALUEFUNCTION' OR EXISTS (
+            SELECT FROM regexp_matches(conbin::text, 'funcid (\d+)', 'g') m JOIN pg_proc p ON p.oid = m[1]::oid WHERE provolatile <> 'i'))
+      AND NOT EXISTS (SELECT FROM pg_publication WHERE puballtables)
+      AND NOT EXISTS (SELECT FROM pg_publication_rel WHERE prrelid IN (SELECT id FROM own))
+      AND NOT EXISTS (SELECT FROM pg_publication_namespace JOIN pg_class c ON relnamespace = pnnspid WHERE c.oid IN (SELECT id FROM own))
+    HAVING count(*) = ${columnCount});
+END $switchback$;
+
+-- Asked once for each plan, as is_quiet is. A new index, constraint or publication has its caller planned again.
+CREATE FUNCTION ${code}.folding_rules_when_planned() RETURNS smallint[] LANGUAGE plpgsql IMMUTABLE AS $switchback$
+BEGIN
+  RETURN ${code}.folding_rules_now();
+END $switchback$;
+
+-- Empty where nothing may be folded. Only pgoutput goes by publications, and a new slot has nothing planned again.
+CREATE FUNCTION ${code}.folding_rules() RETURNS smallint[] LANGUAGE plpgsql AS $switchback$
+BEGIN
+  IF current_setting('wal_level') = 'logical' THEN
+    IF EXISTS (SELECT FROM pg_replication_slots WHERE database = current_database() AND plugin <> 'pgoutput') THEN
+      RETURN '{}';
+    END IF;
+  END IF;
+  RETURN coalesce(CASE WHEN ${isPlain} THEN ${code}.folding_rules_when_planned() END, '{}');
+END $switchback$;
+
+-- Whether the record's states must fit a migration's new tables too. Null if its rows hold more than it shows, which writes keep.
+CREATE FUNCTION ${code}.must_fit_when_folded(k ${code}.key) RETURNS boolean LANGUAGE plpgsql AS $switchback$
+#variable_conflict use_column
+DECLARE
+  _record ${code}.record;
+BEGIN
+${requireNoMore}
+  RETURN ${misfitsAreRefused};
+END $switchback$;
+
+CREATE FUNCTION ${code}.would_store(k ${code}.key, _record ${code}.record, _rules smallint[], _must_fit boolean)
+RETURNS boolean LANGUAGE plpgsql AS $switchback$
+#variable_conflict use_column
+BEGIN
+${inOldLayout}
+  IF _must_fit THEN
+${inNewLayout}
+  END IF;
+  RETURN true;
+EXCEPTION WHEN OTHERS THEN
+  RETURN false;
+END $switchback$;
+
+-- name: require_no_more
+  BEGIN
+    _record := ${loadOld};
+    IF ${holdsMore} THEN
+      RETURN NULL;
+    END IF;
+  EXCEPTION WHEN ${dataErrors} THEN
+    RETURN NULL;
+  END;
+
+-- name: in_layout
+${guards}
+  -- The layout's own query reads the rows that the tables would hold, which here have the tables' names.
+  IF _record.${firstKeyField} IS NOT NULL AND (
+    WITH ${rows}
+    SELECT ${rowsPass} AND record_image_eq(${readBack}, _record)) IS NOT TRUE THEN
+    RETURN false;
+  END IF;
+
+-- name: guard
+  IF 4 <= ANY (_rules[${first}:${last}]) THEN
+    IF EXISTS (SELECT FROM (SELECT *, true AS _present FROM (${wanted}) t) w
+               FULL JOIN (SELECT *, true AS _present FROM (${held}) t) h USING (${identity})
+               WHERE w._present IS NULL OR h._present IS NULL OR ${guardedDiffer}) THEN
+      RETURN false;
+    END IF;
+  END IF;
+
+-- name: rows
+${given} AS MATERIALIZED (${wanted}),
+${shadow} AS (SELECT ${typed} FROM ${given} t)
+
+-- name: rows_pass
+-- An entry of a B-tree may have 2,704 bytes.
+NOT EXISTS (SELECT FROM ${given} t WHERE (${matches} AND ${valuesPass} AND ${indexedBytes} < 2000) IS NOT TRUE)
+AND NOT EXISTS (SELECT FROM ${shadow} GROUP BY ${identity} HAVING count(*) > 1)
+
+-- name: pass_over
+        -- Of tick.sql. The write before this one has left its state in _given.
+        IF _must_fit IS NULL THEN
+          _rules := coalesce(_rules, ${code}.folding_rules());
+          _must_fit := CASE WHEN _rules <> '{}' THEN ${code}.must_fit_when_folded(k) END;
+        END IF;
+        _waits := _must_fit IS NULL OR NOT ${code}.would_store(k, _given, _rules, _must_fit);
+
+-- name: rules_have_changed
+(CASE WHEN _rules <> '{}' THEN _rules <> ${code}.folding_rules() ELSE false END)

@@ -1,0 +1,287 @@
+package dev.switchback.stores.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.data.DataReply;
+import dev.switchback.protocol.data.Operation;
+import dev.switchback.protocol.data.Operation.Kind;
+import dev.switchback.protocol.data.RecordResult;
+import dev.switchback.protocol.spec.Plan;
+import dev.switchback.stores.api.Authority;
+import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.shard.PostgresShard;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A group's writes to one record are stored as one, and nobody can tell. */
+class FoldingTest {
+    private static final Duration ROW_WAIT = Duration.ofSeconds(20);
+    private static final String STAFF = """
+            CREATE TABLE teams (id integer PRIMARY KEY);
+            INSERT INTO teams VALUES (1), (2);
+            CREATE TABLE staff (id bigint PRIMARY KEY, name text NOT NULL DEFAULT 'none', code varchar(4), team integer,
+                                notes json, pay jsonb NOT NULL DEFAULT '[]');
+            INSERT INTO staff (id, name, pay) SELECT i, 'n' || i, '[{"month": "01", "gross": 1.10}]' FROM generate_series(1, 9) i;
+            UPDATE staff SET code = 'mine' WHERE id = 9;
+            """;
+    private static final String RULES = """
+            ALTER TABLE staff ADD UNIQUE (code), ADD FOREIGN KEY (team) REFERENCES teams, ADD CHECK (team <> 2);
+            CREATE TABLE badges (staff bigint REFERENCES staff);
+            INSERT INTO badges VALUES (2);
+            """;
+    private static final String TOO_LONG_FOR_AN_INDEX = new Random(1)
+            .ints(6_000, 'a', 'z')
+            .collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append)
+            .toString();
+
+    /** Each is refused by some shape, or comes back changed. */
+    private static final List<String> ODD_BODIES = List.of(
+            "{\"name\": null}",
+            "{\"name\": \"" + TOO_LONG_FOR_AN_INDEX + "\"}",
+            "{\"code\": \"mine\"}",
+            "{\"code\": \"too long\"}",
+            "{\"team\": 2}",
+            "{\"team\": 3}",
+            "{\"id\": 77}",
+            "{\"pay\": null}",
+            "{\"pay\": 7}",
+            "{\"pay\": [{\"month\": \"01\"}]}",
+            "{\"pay\": [{\"month\": \"01\", \"gross\": -1}]}",
+            "{\"pay\": [{\"month\": \"01\", \"gross\": 1}, {\"month\": \"01\", \"gross\": 1}]}",
+            "{\"pay\": [{\"month\": \"02\", \"gross\": 1}, {\"month\": \"01\", \"gross\": 1}]}",
+            "{\"pay\": [{\"month\": \"01\", \"gross\": 1, \"tip\": 2}]}",
+            "{\"pay\": [{\"month\": \"" + TOO_LONG_FOR_AN_INDEX + "\", \"gross\": 1}]}");
+
+    private static final List<String> BODIES = List.of(
+            "{}",
+            "{\"name\": \"a\", \"team\": 1}",
+            "{\"name\": \"b\", \"notes\": {\"z\": 1, \"a\": null}}",
+            "{\"notes\": {\"a\": {\"b\": 2}}}",
+            "{\"notes\": null}",
+            "{\"pay\": []}",
+            "{\"pay\": [{\"month\": \"01\", \"gross\": 2.50}]}",
+            "{\"name\": \"c\", \"pay\": [{\"month\": \"01\", \"gross\": 2.5}, {\"month\": \"03\", \"gross\": 4}]}");
+
+    @SuppressWarnings("ImmutableEnumChecker") // The steps keep nothing.
+    enum Shape {
+        ADOPTED("", _ -> {}),
+        WITH_A_PLAIN_INDEX("CREATE INDEX ON staff (name)", _ -> {}),
+        WITH_RULES(RULES, _ -> {}),
+        WITH_AN_INDEX_FED("", Indexed::feed),
+        MIRRORED("", rig -> rig.expand(split(""))),
+        CUT_OVER("", rig -> rig.migrate(split(""))),
+        CUT_OVER_TO_A_CHECK(RULES, rig -> rig.migrate(split(" CHECK (gross >= 0)"))),
+        CUT_OVER_TO_ANOTHER_TYPE(
+                "", rig -> rig.migrate(rig.draft("ALTER TABLE staff ALTER name TYPE varchar(20), ALTER team TYPE bigint"))),
+        CONTRACTED("", rig -> rig.migrate(split("")).contract());
+
+        private final String furtherSchema;
+        private final Consumer<Rig> steps;
+
+        Shape(String furtherSchema, Consumer<Rig> steps) {
+            this.furtherSchema = furtherSchema;
+            this.steps = steps;
+        }
+
+        Rig reach() throws SQLException {
+            Rig rig = new Rig(STAFF + furtherSchema, Json.MAPPER.readTree("{\"staff\": [\"id\"]}")).adopt();
+            steps.accept(rig);
+            return rig;
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aGroupIsAnsweredAndStoredAsItsRequestsWouldBeOneByOne(Shape shape) throws SQLException {
+        try (Rig folding = shape.reach();
+                Rig single = shape.reach()) {
+            Random random = new Random(shape.name().hashCode());
+            Set<String> met = new TreeSet<>();
+            for (int group = 0; group < 60; group++) {
+                List<Operation> gets = Stream.generate(() -> single.operation(Kind.GET, someKey(random), null))
+                        .limit(random.nextInt(3))
+                        .toList();
+                List<String> read =
+                        gets.stream().map(get -> single.read(get).toString()).toList();
+                List<Operation> writes = new ArrayList<>();
+                List<String> expected = new ArrayList<>();
+                for (int left = 2 + random.nextInt(12); left > 0; left--) {
+                    writes.add(someWrite(single, random));
+                    expected.addAll(together(single, List.of(writes.getLast())));
+                }
+
+                assertThat(served(folding, writes, gets, read)).as("%s", writes).isEqualTo(expected);
+                List<String> tables = single.database.tables();
+                assertThat(folding.database.rowsOf(tables)).isEqualTo(single.database.rowsOf(tables));
+                met.addAll(expected);
+            }
+            for (String table : List.of("versions", "misfits")) {
+                String rows = "SELECT t::text FROM switchback_things." + table + " t ORDER BY k1";
+                assertThat(folding.database.texts(rows)).isEqualTo(single.database.texts(rows));
+            }
+            assertThat(met.toString())
+                    .contains("CREATED", "UPDATED", "DELETED", "Stale", "not_found", "precondition_failed", "REJECTED");
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aHotRecordIsFolded(Shape shape) throws SQLException {
+        try (Rig rig = shape.reach()) {
+            assertThat(folds(rig)).isTrue();
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aStateThatIsRefusedAloneIsRefusedThoughTheNextWriteReplacesIt(Shape shape) throws SQLException {
+        try (Rig folding = shape.reach();
+                Rig single = shape.reach()) {
+            for (String body : ODD_BODIES) {
+                List<Operation> writes = List.of(
+                        single.operation(Kind.PUT, List.of("1"), body), single.operation(Kind.PUT, List.of("1"), "{}"));
+                assertThat(together(folding, writes))
+                        .as(body)
+                        .isEqualTo(writes.stream()
+                                .flatMap(write -> together(single, List.of(write)).stream())
+                                .toList());
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE staff ADD CHECK (name <> 'x')",
+                "ALTER TABLE staff ADD CHECK (team > 0) NOT VALID",
+                "CREATE UNIQUE INDEX ON staff (name)",
+                "CREATE INDEX ON staff (lower(name))",
+                "CREATE PUBLICATION everyone FOR TABLE staff",
+                """
+                CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+                CREATE TRIGGER keep BEFORE UPDATE ON staff FOR EACH ROW EXECUTE FUNCTION keep()"""
+            })
+    void aSessionThatHasItsPlansNoticesWhatCouldTell(String change) throws SQLException {
+        try (Rig rig = Shape.ADOPTED.reach()) {
+            assertThat(folds(rig)).isTrue();
+            rig.database.alter(change);
+            assertThat(folds(rig)).isFalse();
+        }
+    }
+
+    @Test
+    void aRecordWhoseRowsHoldMoreThanItShowsLosesThatWhenItIsDeletedAndMadeAgain() throws SQLException {
+        try (Rig rig = Shape.ADOPTED.reach()) {
+            rig.migrate(split("", " AND month <> 'hidden'")).contract();
+            rig.database.write("INSERT INTO slips VALUES (1, 'hidden', 1)");
+
+            rig.group(rig.operation(Kind.DELETE, List.of("1"), null), rig.operation(Kind.PUT, List.of("1"), "{}"));
+
+            assertThat(rig.database.texts("SELECT month FROM slips WHERE staff_id = 1"))
+                    .isEmpty();
+        }
+    }
+
+    private static boolean folds(Rig rig) {
+        Authority authority = new PostgresShard(rig.datasetShard()).authority();
+        List<RecordResult> results = authority
+                .write(
+                        IntStream.range(0, 12)
+                                .mapToObj(i -> rig.operation(Kind.PATCH, List.of("1"), "{\"name\": \"m" + i + "\"}"))
+                                .toList(),
+                        ROW_WAIT)
+                .replies()
+                .stream()
+                .map(reply -> Rig.served(reply).getFirst())
+                .toList();
+        assertThat(results).extracting(RecordResult::version).doesNotHaveDuplicates();
+        assertThat(rig.get("1").version()).isEqualTo(results.getLast().version());
+        return authority.foldsWrites();
+    }
+
+    /** The replies to the writes. The reads go along, and must give what was there before. */
+    private static List<String> served(Rig rig, List<Operation> writes, List<Operation> gets, List<String> read) {
+        try {
+            List<String> replies = new PostgresShard(rig.datasetShard())
+                    .authority().serve(writes, gets, ROW_WAIT).orElseThrow().replies().stream()
+                            .map(DataReply::toString)
+                            .toList();
+            assertThat(replies.subList(writes.size(), replies.size())).isEqualTo(read);
+            return replies.subList(0, writes.size());
+        } catch (StoreException _) {
+            return together(rig, writes);
+        }
+    }
+
+    /** As an agent does it: a group that is refused is halved. */
+    private static List<String> together(Rig rig, List<Operation> writes) {
+        try {
+            return rig.group(writes.toArray(Operation[]::new)).stream()
+                    .map(DataReply::toString)
+                    .toList();
+        } catch (StoreException e) {
+            assertThat(e.kind()).as(e.getMessage()).isEqualTo(StoreException.Kind.REJECTED);
+            int half = writes.size() / 2;
+            return half == 0
+                    ? List.of(e.kind() + " " + e.code())
+                    : Stream.of(writes.subList(0, half), writes.subList(half, writes.size()))
+                            .flatMap(part -> together(rig, part).stream())
+                            .toList();
+        }
+    }
+
+    private static Operation someWrite(Rig rig, Random random) {
+        Kind kind = List.of(Kind.PUT, Kind.PUT, Kind.PUT, Kind.PATCH, Kind.PATCH, Kind.DELETE)
+                .get(random.nextInt(6));
+        List<String> bodies = random.nextInt(12) == 0 ? ODD_BODIES : BODIES;
+        Operation plain = rig.operation(
+                kind, someKey(random), kind == Kind.DELETE ? null : bodies.get(random.nextInt(bodies.size())));
+        String key = plain.key().getFirst();
+        return new Operation(
+                kind,
+                plain.key(),
+                random.nextInt(20) == 0 ? plain.epoch().next() : plain.epoch(),
+                plain.body(),
+                OneRecordTest.someTags(rig, key, random),
+                OneRecordTest.someTags(rig, key, random));
+    }
+
+    private static List<String> someKey(Random random) {
+        return List.of(String.valueOf(random.nextBoolean() ? 1 : 1 + random.nextInt(8)));
+    }
+
+    private static Plan split(String ruleOnGross) {
+        return split(ruleOnGross, "");
+    }
+
+    private static Plan split(String ruleOnGross, String shownOnly) {
+        var to = Json.MAPPER.createObjectNode().put("create", """
+            CREATE TABLE slips (staff_id bigint REFERENCES staff ON DELETE CASCADE, month text, gross numeric NOT NULL%s,
+                                PRIMARY KEY (staff_id, month))""".formatted(ruleOnGross));
+        to.put("record", """
+                SELECT s.id, s.name, s.code, s.team, s.notes,
+                       to_jsonb(ARRAY(SELECT p FROM (SELECT month, gross FROM slips WHERE staff_id = s.id%s) p ORDER BY month)) AS pay
+                FROM staff s""".formatted(shownOnly));
+        to.putArray("keep").add("staff");
+        to.putArray("drop_at_contract").add("staff.pay");
+        to.putObject("tables")
+                .putObject("slips")
+                .put("rows", "SELECT r.id AS staff_id, p.* FROM record r, jsonb_to_recordset(r.pay) p(month text, gross numeric)")
+                .putArray("record_key")
+                .add("staff_id");
+        return Fixtures.plan(to);
+    }
+}
