@@ -204,7 +204,8 @@ public final class Lanes {
     private List<Pending> nextGroup() {
         boolean mayShare = sharedGroups.size() < mostSharedGroups || queue.size() >= GROUP_REQUESTS;
         boolean folded = folds.getAsBoolean();
-        List<Pending> group = choose(next -> mayShare || goesAlone(next), folded ? GROUP_REQUESTS : WRITES_TO_ONE_RECORD);
+        List<Pending> group =
+                choose(next -> mayShare || goesAlone(next), folded ? GROUP_REQUESTS : WRITES_TO_ONE_RECORD);
         if (folded || group.isEmpty() || goesAlone(group.getFirst()) || queue.size() <= BACKLOG) {
             return group;
         }

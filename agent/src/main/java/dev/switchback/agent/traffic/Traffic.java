@@ -106,7 +106,12 @@ public final class Traffic {
         Duration headStart = slicing.target() == null ? Gathering.USUAL : HEAD_START_IN_A_MOVE;
         int groups = Math.ceilDiv(GROUPS_IN_A_SERVER, linksOfServer);
         this.writes = new Lanes(
-                () -> WRITE_LANES + furtherLanes.getAsInt(), authority::foldsWrites, groups, headStart, shared.threads(), this::write);
+                () -> WRITE_LANES + furtherLanes.getAsInt(),
+                authority::foldsWrites,
+                groups,
+                headStart,
+                shared.threads(),
+                this::write);
         this.reads = new Lanes(() -> READ_LANES, groups, headStart, shared.threads(), this::read);
     }
 

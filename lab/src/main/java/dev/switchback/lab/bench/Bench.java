@@ -20,6 +20,7 @@ import picocli.CommandLine;
             RetypeScenario.class,
             OverloadScenario.class,
             WindowScenario.class,
+            HotScenario.class,
             PeakScenario.class,
             WideScenario.class,
             FailoverScenario.class,

@@ -156,6 +156,11 @@ public final class Load extends Traffic {
         balancer.turnOn();
     }
 
+    /** From now on that share of the writes goes to the hottest record, beside those that it gets anyway. */
+    public void focus(double share) {
+        workload.focus(share);
+    }
+
     /** For when a later migration has given the same shards other tables. */
     public void readFrom(LayoutStores changed) {
         stores = changed;

@@ -18,6 +18,7 @@ final class Workload {
             Kind kind, int key, long condition, @Nullable Supplier<String> body) {}
 
     private static final int REMEMBERED_DELETES = 64;
+    private static final int CREATING_PERCENT = 5;
 
     private final Employees employees;
     private final SplittableRandom random;
@@ -28,6 +29,7 @@ final class Workload {
     /** The condition for a record that has not been seen. It is the first such tag, since later ones may differ by shard. */
     private volatile long unwritten = Exchange.ALWAYS;
 
+    private volatile double hotShare;
     private long requests;
 
     Workload(Employees employees) {
@@ -36,6 +38,10 @@ final class Workload {
         keys = new Zipf(employees.count(), employees.seed());
         newestVersions = new AtomicLongArray(employees.count() + 1);
         lastKey = employees.count();
+    }
+
+    void focus(double share) {
+        hotShare = share;
     }
 
     Request next() {
@@ -58,9 +64,10 @@ final class Workload {
     }
 
     private Request write(long stamp) {
-        int key = keys.next(random);
-        int percentile = random.nextInt(100);
-        if (percentile < 5) {
+        boolean isHot = hotShare > 0 && random.nextDouble() < hotShare;
+        int key = isHot ? keys.hottest() : keys.next(random);
+        int percentile = isHot ? random.nextInt(CREATING_PERCENT, 100) : random.nextInt(100);
+        if (percentile < CREATING_PERCENT) {
             return put(++lastKey, Exchange.IF_ABSENT, stamp);
         } else if (percentile < 10) {
             deleted.addLast(key);

@@ -30,6 +30,10 @@ final class Zipf {
         offset = new SplittableRandom(seed).nextInt(keys);
     }
 
+    int hottest() {
+        return (int) offset + 1;
+    }
+
     int next(SplittableRandom random) {
         int found = Arrays.binarySearch(cumulative, random.nextDouble(cumulative[cumulative.length - 1]));
         int rank = found >= 0 ? found : -found - 1;

@@ -34,6 +34,12 @@ class BenchIT {
     }
 
     @Test
+    void hotRuns() {
+        String flags = "--routers 1 --agents 1 --records 200 --rate 110 --hot 100 --runs 1 --warm-up 1 --rest 1";
+        assertThat(run(new HotScenario(), flags)).isZero();
+    }
+
+    @Test
     void costRuns() {
         String flags = "--only split,bulk --records 200 --calls 20 --bulk-rows 200";
         assertThat(run(new CostScenario(), flags)).isZero();

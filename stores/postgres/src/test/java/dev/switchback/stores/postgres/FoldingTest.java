@@ -85,7 +85,8 @@ class FoldingTest {
         CUT_OVER("", rig -> rig.migrate(split(""))),
         CUT_OVER_TO_A_CHECK(RULES, rig -> rig.migrate(split(" CHECK (gross >= 0)"))),
         CUT_OVER_TO_ANOTHER_TYPE(
-                "", rig -> rig.migrate(rig.draft("ALTER TABLE staff ALTER name TYPE varchar(20), ALTER team TYPE bigint"))),
+                "",
+                rig -> rig.migrate(rig.draft("ALTER TABLE staff ALTER name TYPE varchar(20), ALTER team TYPE bigint"))),
         CONTRACTED("", rig -> rig.migrate(split("")).contract());
 
         private final String furtherSchema;
@@ -279,7 +280,9 @@ class FoldingTest {
         to.putArray("drop_at_contract").add("staff.pay");
         to.putObject("tables")
                 .putObject("slips")
-                .put("rows", "SELECT r.id AS staff_id, p.* FROM record r, jsonb_to_recordset(r.pay) p(month text, gross numeric)")
+                .put(
+                        "rows",
+                        "SELECT r.id AS staff_id, p.* FROM record r, jsonb_to_recordset(r.pay) p(month text, gross numeric)")
                 .putArray("record_key")
                 .add("staff_id");
         return Fixtures.plan(to);

@@ -83,7 +83,8 @@ final class PostgresAuthority implements Authority {
         listWithOptions = ReplyLimit.query(template.fill("${code}.list(?::text[], ?, ?, ?, ?::integer, ?::integer)"));
         write = ReplyLimit.query(
                 template.fill("${code}.write(?::text[], ?::text[], ?, ?::text[], ?::text[], ?::text[], ?, ?)"));
-        serve = template.fill("SELECT * FROM ${code}.serve(?::text[], ?::text[], ?, ?::text[], ?::text[], ?::text[], ?, ?)");
+        serve = template.fill(
+                "SELECT * FROM ${code}.serve(?::text[], ?::text[], ?, ?::text[], ?::text[], ?::text[], ?, ?)");
     }
 
     /** {@code number} counts the operations from 1. Only the row that says that the records are mirrored has {@code wroteMore}. */

@@ -49,7 +49,11 @@ record FoldingCode(Blueprint blueprint, LayoutCode layouts) {
                 .toList();
         return template.with("tables", Sql.each(", ", tables.size(), i -> describe(i, tables.get(i))))
                 .with("roots", MappedTable.asOids(roots))
-                .with("columnCount", placeOfRules(tables.getLast()) + columns(tables.getLast()).size() - 1)
+                .with(
+                        "columnCount",
+                        placeOfRules(tables.getLast())
+                                + columns(tables.getLast()).size()
+                                - 1)
                 .with(
                         "requireNoMore",
                         old.adopted()
@@ -81,16 +85,22 @@ record FoldingCode(Blueprint blueprint, LayoutCode layouts) {
 
     /** {@code checked} are those of its tables that no earlier layout has. */
     private String inLayout(SqlTemplate template, Mapping mapping, List<MappedTable> checked) {
-        List<MappedTable> tables =
-                blueprint.tables().stream().filter(each -> mapping.has(each.name())).toList();
+        List<MappedTable> tables = blueprint.tables().stream()
+                .filter(each -> mapping.has(each.name()))
+                .toList();
         String query = SqlText.renamed(
                 layouts.form().query(mapping),
                 tables.stream().collect(Collectors.toMap(MappedTable::name, FoldingCode::shadowOf)));
-        return template.with("guards", Sql.lines(checked, table -> scopeOf(table).render(TEMPLATES + "guard")))
+        return template.with(
+                        "guards", Sql.lines(checked, table -> scopeOf(table).render(TEMPLATES + "guard")))
                 .with("rows", Sql.join(",\n", tables, table -> scopeOf(table).render(TEMPLATES + "rows")))
                 .with(
                         "rowsPass",
-                        "true" + Sql.join("", checked, table -> " AND\n" + scopeOf(table).render(TEMPLATES + "rows_pass")))
+                        "true"
+                                + Sql.join(
+                                        "",
+                                        checked,
+                                        table -> " AND\n" + scopeOf(table).render(TEMPLATES + "rows_pass")))
                 .with("readBack", layouts.loadOne(query))
                 .render(TEMPLATES + "in_layout");
     }
@@ -111,8 +121,9 @@ record FoldingCode(Blueprint blueprint, LayoutCode layouts) {
                         eachColumn(
                                 table,
                                 " + ",
-                                (column, rule) -> "CASE WHEN %s & 2 > 0 THEN coalesce(pg_column_size(t.%s), 0) ELSE 0 END"
-                                        .formatted(rule, column.quoted())))
+                                (column, rule) ->
+                                        "CASE WHEN %s & 2 > 0 THEN coalesce(pg_column_size(t.%s), 0) ELSE 0 END"
+                                                .formatted(rule, column.quoted())))
                 .with(
                         "guardedDiffer",
                         eachColumn(

@@ -147,7 +147,9 @@ public record OneRecordCode(Blueprint blueprint, RecordForm form) {
                 .with("fields", Sql.columns("t.", fields))
                 .with("targets", Sql.columns("_after.", fields));
         SqlTemplate returning = named.with("returned", named.render(TEMPLATES + "returned"));
-        SqlTemplate row = returning.with("bareUpdate", returning.render(TEMPLATES + "bare_update")).with("insert", returning.render(TEMPLATES + "insert"));
+        SqlTemplate row = returning
+                .with("bareUpdate", returning.render(TEMPLATES + "bare_update"))
+                .with("insert", returning.render(TEMPLATES + "insert"));
         return row.with("isQuiet", row.render(TEMPLATES + "is_quiet")).with("update", row.render(TEMPLATES + "update"));
     }
 

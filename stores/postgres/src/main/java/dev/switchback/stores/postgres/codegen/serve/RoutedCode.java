@@ -96,7 +96,8 @@ public record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
                 .with("shownEpoch", new LeastEpoch(blueprint).shown())
                 .with("amendedEpoch", move == null ? 0 : move.leastEpoch());
         String loadOld = layouts.loadOne(blueprint.pins().records(blueprint.old()));
-        return template.with("counter", "coalesce(v.counter, 0)").with(
+        return template.with("counter", "coalesce(v.counter, 0)")
+                .with(
                         "showAmendedEpoch",
                         move == null ? "" : template.render("codegen/serve/one_record#show_amended_epoch"))
                 .with("loadOld", loadOld)

@@ -34,12 +34,16 @@ record TickCode(Blueprint blueprint, LayoutCode layouts) {
                 .with("shownEpoch", shared.get("shownEpoch"))
                 .with(
                         "readIsStale",
-                        "(" + RoutedCode.deciding(shared, "", "", "", "k.asked", shared.get("epochOfK")).get("readIsStale") + ")")
+                        "("
+                                + RoutedCode.deciding(shared, "", "", "", "k.asked", shared.get("epochOfK"))
+                                        .get("readIsStale")
+                                + ")")
                 .with("typesHold", oneRecord.typesHold(shared))
                 .with("marker", ReplyLimit.MARKER);
         FoldingCode folding = new FoldingCode(blueprint, layouts);
         return folding.functions(template) + "\n"
-                + folding.addTo(template).with("pinSession", pins.ensure())
+                + folding.addTo(template)
+                        .with("pinSession", pins.ensure())
                         .with("pinTheRest", pins.ensureTheRest())
                         .with("leave", shared.with("hasNoSetClause", true).render("codegen/serve/routed#leave"))
                         .with("runsNothing", template.render(TEMPLATES + "runs_nothing"))
