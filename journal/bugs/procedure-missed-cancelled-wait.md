@@ -11,5 +11,7 @@ One more commit follows whatever ran in no block, with `before_commit` in it. Th
 ## Test
 `ProceduresTest.whatCommitsByItselfIsAcknowledgedOnlyAfterAConfirmingCommit` failed without the fix. `CancelledCommitIT` cancels the real waits.
 
-## What is left
-That commit waits as the session's `synchronous_commit` says. A procedure that raises the setting for its own commits, in a session that hides warnings, is not covered.
+## Later: a procedure that raises the level for itself
+That commit waited as the session's `synchronous_commit` said, so it did not cover a procedure that had asked for more. After a procedure it now waits at `on` or above.
+A search of the bodies for the setting's name would have spared sessions with `local` that wait, but a name can be computed or passed in. So such a session's `CALL` now waits once for the standbys, and for as long as they are away.
+`ProceduresTest.thatCommitWaitsEvenIfTheSessionsOwnDoNot` failed without it, and `CancelledCommitIT` has the real case.

@@ -48,6 +48,9 @@ class CancelledCommitIT extends PortScenario {
         expectUnknownOnceCancelled(
                 "SET client_min_messages = error; SET synchronous_commit = on",
                 "DO $$ BEGIN INSERT INTO notes VALUES (100); COMMIT; END $$");
+        expectUnknownOnceCancelled(
+                "SET client_min_messages = error",
+                "DO $$ BEGIN INSERT INTO notes VALUES (101); PERFORM " + WAITING + "; COMMIT; END $$");
     }
 
     private void expectUnknownOnceCancelled(String... statements) {

@@ -15,6 +15,7 @@ final class TransactionEnd {
     static final String ROLLBACK = "ROLLBACK";
 
     private static final String SHUTS_READERS_OUT = SqlFile.named("shuts_readers_out.sql");
+    private static final String WAITS_FOR_STANDBYS = SqlFile.named("waits_for_standbys.sql");
 
     interface Host {
         /** The tag is null if there was an error. */
@@ -330,6 +331,9 @@ final class TransactionEnd {
         steps.add(server.run("BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE"));
         String confirms = transaction.standbysMayLackIt ? null : transaction.entry.beforeCommitSql(true, false);
         if (confirms != null) {
+            if (leave.isProcedure()) {
+                steps.add(server.run(WAITS_FOR_STANDBYS));
+            }
             steps.add(server.run(confirms));
         }
         String askNeighbours =

@@ -96,4 +96,16 @@ class ProceduresTest extends PortFixture {
             assertThat(client.ask(sql)).isEqualTo("E:08007 Z:I");
         }
     }
+
+    @Test
+    void thatCommitWaitsEvenIfTheSessionsOwnDoNot() {
+        router.beforeCommitSql = "SELECT 1 / (current_setting('synchronous_commit') <> 'on')::int";
+        try (RawClient client = client()) {
+            client.ask("SET synchronous_commit = local");
+
+            assertThat(client.ask("CALL relay(0)")).isEqualTo("E:08007 Z:I");
+            assertThat(client.ask("CREATE INDEX CONCURRENTLY ON notes (body)")).isEqualTo("C:CREATE INDEX Z:I");
+            assertThat(client.ask("SHOW synchronous_commit")).contains("D:local");
+        }
+    }
 }
