@@ -23,7 +23,10 @@ The lost one's part is a bit in its slot. It comes from the look at `pg_locks` t
 Asking only the writer is not enough: the lost one locks the writer's row, the writer updates it as a mutex, and then reads the lost one's row plainly (`commit-any-lost-is-apart`).
 
 The rule is coarse in two ways. A foreign key's check takes the same table lock as `FOR SHARE`. And under a unique rule that spans links, an update that was not heap-only counts as taking a value, since the writer cannot see its row's earlier version.
-It also misses one thing: a statement that locks another link's row and then declines to write it, as `ON CONFLICT DO UPDATE ... WHERE false` does. Had it written, it would have been refused for spanning two links.
+
+At first it missed a statement that locks a row and then declines to write it, on either side: `ON CONFLICT DO UPDATE ... WHERE false`, or a `BEFORE` trigger that returns null. Those take only a writer's lock on the table.
+The counts of scans cannot tell them from a read, and a mark by our statement triggers would have cost every write. So the port tells the seal if its session has sent an upsert with a condition, by one more statement in the same packet,
+and functions, rules and triggers are searched only beside a lost commit. A trigger passes if it is PL/pgSQL and returns nothing but its row, as the usual one for `updated_at` does (`SharedSlotsTest.aRowThatIsLockedAndThenNotWrittenCountsAsLocked`).
 
 ## Not losing it
 That rule alone passed the tester's check, whose table has two columns. But an application that inserts rows with foreign keys would still have stopped, and every finer rule that we thought of opened a hole. PostgreSQL can tell exactly who

@@ -121,6 +121,8 @@ final class ClueScan {
     private boolean namesNewObject;
     private boolean awaitsSet;
     private boolean followsExecute;
+    private boolean followsDo;
+    private boolean isInUpsert;
     /** In this statement that word is a right, or a part of a trigger. */
     private boolean hasOtherExecute;
     /** PL/pgSQL would take that word for its own here. Elsewhere it is a name. */
@@ -198,6 +200,11 @@ final class ClueScan {
     }
 
     private void seeWord(SqlLexer token) {
+        if (isInUpsert && token.is("where")) {
+            clues.noteConditionalUpsert();
+        }
+        isInUpsert |= followsDo && token.is("update");
+        followsDo = token.is("do");
         changes |= names(token, "pg_temp")
                 || (awaitsSet && names(token, "pg_settings"))
                 || (namesNewObject && (token.is("temp") || token.is("temporary")) && !isVariable(token))
@@ -248,7 +255,7 @@ final class ClueScan {
 
     private void seeFirst(SqlLexer token) {
         stringsAreCode = depth > 0 ? !token.is("raise") : token.is("do");
-        namesNewObject = false;
+        namesNewObject = isInUpsert = false;
         admitsExecute = true;
         hasOtherExecute = token.is("create") || token.is("alter") || token.is("grant") || token.is("revoke");
         routine.spellsCommand |= depth > 1

@@ -412,6 +412,7 @@ final class Conversation implements Transactions.Host {
         transaction.hasRun |= kind.mayTouchRows();
         transaction.hasUncheckedReads |= kind.mayTouchRows();
         transaction.mayNotify = carried.clues().notifies();
+        transaction.mayDeclineRows = carried.clues().hasConditionalUpsert();
         transaction.mayHaveMissedRows |= kind.mayTouchRows();
         transaction.ranMoreThanQueries |= kind != Kind.READ || statement.callsFunction();
         transaction.hasSnapshot |=

@@ -31,6 +31,7 @@ final class SessionClues {
     private boolean untraceable;
     private boolean hasSeed;
     private boolean notifies;
+    private boolean hasConditionalUpsert;
     private boolean hasUnnamedCall;
     private boolean hasDynamicSql;
     private boolean fetchesByNumber;
@@ -88,6 +89,15 @@ final class SessionClues {
 
     void noteNotify() {
         notifies = true;
+    }
+
+    /** Such a statement locks a row that it may then leave as it is, and the server keeps no sign of that. */
+    boolean hasConditionalUpsert() {
+        return hasConditionalUpsert;
+    }
+
+    void noteConditionalUpsert() {
+        hasConditionalUpsert = true;
     }
 
     void noteSeed() {

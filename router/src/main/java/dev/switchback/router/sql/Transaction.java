@@ -71,6 +71,9 @@ final class Transaction {
     /** Its session's own SQL has had a NOTIFY. */
     boolean mayNotify;
 
+    /** See {@link SessionClues#hasConditionalUpsert}. */
+    boolean mayDeclineRows;
+
     /** See {@link RewrittenTables}. */
     boolean mayHaveMissedRows;
 

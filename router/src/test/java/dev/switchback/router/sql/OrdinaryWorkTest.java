@@ -21,6 +21,20 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OrdinaryWorkTest extends PortFixture {
     private static final String REPORT = "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY";
 
+    @ParameterizedTest
+    @CsvSource({"'', false", "WHERE notes.id < 0, true"})
+    void theSealHearsOfAnUpsertThatMayLockARowAndLeaveIt(String condition, boolean hears) {
+        store.execute("CREATE UNIQUE INDEX ON notes (id)");
+        store.turn("NEW");
+        router.sealCondition = "1 / (current_setting('switchback.may_decline', true) IS DISTINCT FROM 'on')::int = 1";
+        try (RawClient client = client()) {
+            assertThat(client.ask("INSERT INTO notes VALUES (1) ON CONFLICT (id) DO UPDATE SET id = 1 " + condition
+                                    + "; SELECT FROM notes WHERE false")
+                            .contains("E:22012"))
+                    .isEqualTo(hears);
+        }
+    }
+
     @Test
     void aStandbyThatIsAddedToTheAddressEndsNoSession() {
         Destination before = store.at("127.0.0.1");

@@ -34,6 +34,7 @@ final class StandInRouter implements Databases, Database, Room, Roster, Neighbou
     volatile String copiesReadSql;
     volatile boolean hasCopy;
     volatile String beforeCommitSql = "SELECT true";
+    volatile String sealCondition = "true";
     volatile Entry.AroundProcedure aroundProcedure;
     volatile String outwaitOrphansSql = "SELECT";
 
@@ -306,7 +307,7 @@ final class StandInRouter implements Databases, Database, Room, Roster, Neighbou
                 calls.add("sealNotifying");
             }
             return "SELECT pg_current_xact_id_if_assigned()::text, repeat('x', " + parcelBytes
-                    + ") WHERE $1::text = 'se' || 'cret'";
+                    + ") WHERE $1::text = 'se' || 'cret' AND " + sealCondition;
         }
 
         @Override

@@ -20,6 +20,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two old shards are cut over to one server: even ids are of link 0, and odd ones of link 1. With no agent, a lost commit stays in doubt. */
 class SharedSlotsTest {
@@ -130,6 +132,35 @@ class SharedSlotsTest {
         assertHeldUp("UPDATE people SET n = 5 WHERE id = 2");
         // Each link says so, in words of its own.
         rig.awaitWaiting(" commit");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SET LOCAL switchback.may_decline = on; INSERT INTO people VALUES (#) ON CONFLICT (id) DO UPDATE SET n = 9 WHERE false",
+                "SELECT touch(#)",
+                "UPDATE people SET n = -1 WHERE id = #"
+            })
+    void aRowThatIsLockedAndThenNotWrittenCountsAsLocked(String declining) throws SQLException {
+        cutOver("""
+                CREATE FUNCTION judge() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN IF NEW.n < 0 THEN RETURN %s; END IF; RETURN NEW; END';
+                CREATE TRIGGER judge BEFORE UPDATE ON people FOR EACH ROW EXECUTE FUNCTION judge()""".formatted(
+                        declining.startsWith("UPDATE") ? "NULL" : "OLD"));
+        if (declining.contains("touch")) {
+            next.alter("""
+                    CREATE FUNCTION touch(int) RETURNS void LANGUAGE sql
+                    AS 'INSERT INTO people VALUES ($1) ON CONFLICT (id) DO UPDATE SET n = 9 WHERE false'""");
+        }
+        rig.lose("UPDATE people SET n = 1 WHERE id = 2");
+        assertHeldUp(declining.replace("#", "2") + "; UPDATE people SET n = 6 WHERE id = 1");
+        if (declining.startsWith("SET")) {
+            write("UPDATE people SET n = 6 WHERE id = 1");
+        }
+
+        rig.startAgent().awaitUntil(() -> seals(0).look().transactions().isEmpty());
+        rig.stopAgent();
+        rig.lose(declining.replace("#", "1") + "; UPDATE people SET n = 2 WHERE id = 2");
+        assertHeldUp("UPDATE people SET n = 7 WHERE id = 1");
     }
 
     @Test

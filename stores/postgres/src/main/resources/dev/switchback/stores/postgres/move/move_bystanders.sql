@@ -56,13 +56,36 @@ END $switchback$;
 CREATE FUNCTION ${code}.is_explicit(_mode text) RETURNS boolean IMMUTABLE
 RETURN _mode NOT IN ('AccessShareLock', 'RowExclusiveLock', 'SIReadLock');
 
+-- An upsert with a condition locks a row that it then leaves as it is, under a mere writer's lock on the table. The port says so of its client's own.
+CREATE FUNCTION ${code}.may_have_declined() RETURNS boolean STABLE RETURN current_setting('switchback.may_decline', true) IS NOT DISTINCT FROM 'on';
+
+-- So does one in a function or a rule, and a trigger that skips its row. Nothing tells who has run those, so they count against everyone.
+CREATE FUNCTION ${code}.has_declining_code() RETURNS boolean LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  RETURN EXISTS (
+    SELECT FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
+    WHERE p.oid >= 16384 AND nspname !~ '^switchback[a-z]*_' AND coalesce(pg_get_function_sqlbody(p.oid), prosrc) ~* 'conflict[^;]*update[^;]*where'
+    UNION ALL
+    SELECT FROM pg_rewrite WHERE oid >= 16384 AND strpos(ev_action::text, ':onConflictWhere {') > 0
+    UNION ALL
+    -- Its type's bits are for a row, before, a delete and an update.
+    SELECT FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid JOIN pg_language l ON l.oid = prolang
+    WHERE tgtype & 3 = 3 AND tgtype & 24 <> 0 AND coalesce(pg_partition_root(tgrelid), tgrelid) = ANY (${tables})
+      AND pronamespace::regnamespace::text !~ '^"?switchback[a-z]*_'
+      AND (lanname <> 'plpgsql' OR prosrc ~* '[[:<:]](new|old)[[:space:]]*:=[[:space:]]*null'
+           OR prosrc ~* concat('[[:<:]]return[[:>:]](?![[:space:]]+(old', CASE WHEN tgtype & 8 = 0 THEN '|new' END, ')[[:space:]]*;)')));
+END $switchback$;
+
 -- A routed write that runs no code of the user's reads and locks only its own records, but for such rules.
 -- An update that changed no indexed column can have taken no unique value, and given up no key.
 CREATE FUNCTION ${code}.is_bystander(_lost_is_apart boolean) RETURNS boolean LANGUAGE plpgsql AS $switchback$
 DECLARE
   _is_blind boolean := CASE WHEN current_setting(${held}, true) <> '' THEN NOT ${runsUsersCode} ELSE false END;
 BEGIN
-  RETURN (_is_blind OR _lost_is_apart) AND NOT EXISTS (
+  IF NOT _is_blind AND (NOT _lost_is_apart OR ${code}.may_have_declined() OR ${code}.has_declining_code()) THEN
+    RETURN false;
+  END IF;
+  RETURN NOT EXISTS (
     SELECT FROM pg_locks l LEFT JOIN LATERAL (SELECT * FROM pg_class WHERE oid = l.relation OFFSET 0) c ON true
     WHERE l.pid = pg_backend_pid() AND CASE
       WHEN l.locktype = 'advisory' THEN NOT ${isOurAdvisoryLock}

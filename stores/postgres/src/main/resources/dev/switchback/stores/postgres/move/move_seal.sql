@@ -141,7 +141,7 @@ BEGIN
            OR c.relpersistence <> 't'
              AND c.relnamespace::regnamespace::text !~ '^(pg_catalog$|"?switchback(fn|old|new|ix|mv|gate)?_)'
               AND coalesce(pg_partition_root(c.oid), c.oid) <> ALL (${tables}))) IS TRUE,
-    bool_or(${code}.is_explicit(l.mode) AND ${isApplications}) IS NOT TRUE
+    bool_or(${code}.is_explicit(l.mode) AND ${isApplications}) IS NOT TRUE AND NOT ${code}.may_have_declined()
   INTO wrote_own_tables, is_apart
   FROM pg_locks l LEFT JOIN LATERAL (SELECT * FROM pg_class WHERE oid = l.relation OFFSET 0) c ON true
   WHERE l.pid = pg_backend_pid() AND l.locktype IN ('relation', 'object') AND l.mode <> 'AccessShareLock';
