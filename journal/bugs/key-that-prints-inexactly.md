@@ -32,3 +32,15 @@ by its bytes first, and only then by its type's equality, since a `tsquery` that
 
 Refusing the type outright, as for `regclass`, would have been one line, but would bar every saved search. Putting the test into the query that reads a record, as for a key, would have stalled the link where it should fail the writer.
 A table with no doubtful column pays nothing on a write. The cost for the others was not timed. `TextlessValuesTest` has the cases.
+
+## Later: in a column that was added during the move
+Until `amend` such a column has no trigger, and its values travel as text beside their record. So a restore brought an inexact one back changed.
+The write is now refused there too. The statement that each write already runs for added values also asks whether the table has a column beyond those that we know, of `tsquery` or a type that is not built in: one probe of an index for each table.
+
+| Rejected | Why |
+|---|---|
+| The look adds the trigger | Writes pass until it has. |
+| The courier compares, as it packs | The write has committed by then, so it could only stall the link. |
+| `pack_ahead` compares | It declines for serializable and large transactions, and comes before deferred triggers. |
+
+`TextlessValuesTest.inAColumnThatHasJustBeenAdded` failed without it. The case after it wrote such a value to see `amend` refuse it, and now gets it there by the column's default.

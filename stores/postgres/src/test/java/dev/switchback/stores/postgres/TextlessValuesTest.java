@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Json;
+import dev.switchback.protocol.data.Operation.Kind;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A move refuses a value that does not read back from its own text, whenever it comes, and carries the others of its type. */
 class TextlessValuesTest {
@@ -46,11 +48,30 @@ class TextlessValuesTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void inAColumnThatHasJustBeenAdded(boolean isGroup) throws SQLException {
+        try (MoveRig rig =
+                isGroup ? MoveRig.ofGroup(TABLE) : new MoveRig(TABLE, Json.MAPPER.readTree("{\"kept\": [\"id\"]}"))) {
+            rig.start().fill().old.alter("ALTER TABLE kept ADD value tsquery[]");
+
+            rig.old.write("INSERT INTO kept VALUES (1, '{a & b}'), (2, NULL)");
+            assertThatThrownBy(() -> rig.old.write("UPDATE kept SET value = ARRAY[" + NESTED + "] WHERE id = 2"))
+                    .hasMessageContainingAll("kept.value", "reads back");
+
+            if (!isGroup) {
+                rig.old.alter("ALTER TABLE kept ALTER value SET DEFAULT ARRAY[" + NESTED + "]");
+                assertThat(rig.send(Kind.PUT, "3", "{}").toString()).contains("reads back");
+            }
+            assertThat(rig.old.texts("SELECT id FROM kept ORDER BY 1")).containsExactly("1", "2");
+        }
+    }
+
     @Test
     void byAmendAndByVerificationAfterALoad() throws SQLException {
         try (MoveRig rig =
                 new MoveRig(TABLE + "; INSERT INTO kept VALUES (1)", Json.MAPPER.readTree("{\"kept\": [\"id\"]}"))) {
-            rig.start().fill().old.alter("ALTER TABLE kept ADD value tsquery; UPDATE kept SET value = " + NESTED);
+            rig.start().fill().old.alter("ALTER TABLE kept ADD value tsquery DEFAULT " + NESTED);
             assertThatThrownBy(rig::amend).hasMessageContaining("reads back");
 
             rig.old.write("UPDATE kept SET value = value::text::tsquery");

@@ -470,10 +470,35 @@ EXCEPTION WHEN ${dataErrors} THEN
   RETURN false;
 END $switchback$;
 
+-- An added column lacks the trigger of textless.sql until amend.
+CREATE FUNCTION ${code}.require_added_read_back(_keys ${code}.key[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _column record;
+  _differs boolean;
+BEGIN
+  FOR _column IN
+    WITH wider AS MATERIALIZED (
+      SELECT * FROM ${code}.added_columns WHERE key <@ ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = to_regclass(relation)))
+    SELECT d.*, matches FROM (${doubtful}) d JOIN wider ON (to_regclass(wider.relation), wider.name) = (d.relation, d.name::text COLLATE "default")
+  LOOP
+    BEGIN
+      EXECUTE format('SELECT EXISTS (SELECT FROM unnest($1) k, LATERAL (SELECT * FROM %s t WHERE %s OFFSET 0) t WHERE %s)',
+                     _column.relation, _column.matches, format(${differs}, format('t.%I', _column.name), _column.type))
+      INTO _differs USING _keys;
+    EXCEPTION WHEN undefined_function OR data_exception OR syntax_error THEN
+      _differs := true;
+    END;
+    PERFORM ${code}.refuse_value_of(_column.relation, _column.name) WHERE _differs;
+  END LOOP;
+END $switchback$;
+
 -- Follows a write in this store. A record or a row that it has deleted must leave no values to the next one with its key.
 CREATE FUNCTION ${code}.forget_added(_keys ${code}.key[]) RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
-  IF EXISTS (SELECT FROM ${move}.added) THEN
+  IF EXISTS (SELECT FROM ${move}.added) OR ${mayHaveGainedDoubtful} THEN
+    IF current_setting(${landing}, true) IS DISTINCT FROM 'on' AND (current_setting(${wrapped}, true) <> '' OR NOT ${code}.is_agent()) THEN
+      PERFORM ${code}.require_added_read_back(_keys);
+    END IF;
     WITH kept AS MATERIALIZED (
       SELECT a.place, a.rows, (SELECT jsonb_agg(r) FROM jsonb_array_elements(a.rows) r
                                WHERE ${code}.has_record(ROW(${keyOfK})) AND NOT ${code}.lacks_row(r)) AS staying
@@ -560,3 +585,12 @@ ORDER BY 1
 SELECT ${origin} FROM ${state}.state, unnest(tables) relation,
   LATERAL (SELECT attrelid, attnum FROM pg_attribute WHERE attrelid = to_regclass(relation) AND attisdropped OFFSET 0) a
 ORDER BY attrelid, attnum
+
+-- name: may_have_gained_doubtful
+-- One probe of an index for each table. A column that was added has a number above the count of those that we know.
+EXISTS (SELECT FROM ${widths} t(relation, width), LATERAL (
+  SELECT FROM pg_attribute WHERE attrelid = to_regclass(relation) AND attnum > width::smallint AND NOT attisdropped
+    AND (atttypid >= 16384 OR atttypid = ANY ('{tsquery, tsquery[]}'::regtype[])) OFFSET 0) a)
+
+-- name: widths_in_a_group
+(SELECT k1, (${code}.member(k1)).width FROM (SELECT DISTINCT k1 FROM unnest(_keys)) k)

@@ -11,6 +11,7 @@ DECLARE
   _written text;
 BEGIN
   IF pg_column_size(_record) > ${ownBytes} OR ${hasAddedColumns} THEN
+    PERFORM ${code}.require_added_read_back(ARRAY[k]) WHERE ${hasAddedColumns};
     RETURN NULL;
   END IF;
   IF _is_its_row IS NOT TRUE THEN
@@ -165,6 +166,8 @@ FROM ${move}.fences f, ${state}.state WHERE f.slice = ${sliceOfK} AND generation
           WHERE t.link = _link AND ${versionMatches} AND t.xid + 0 <> 0) INTO _apart;
         IF _apart AND current_setting('switchback.captured', true) IS DISTINCT FROM 'on' THEN
           _answer.parcel := ${code}.pack_own(k, _after, ${rowsAreRecords} AND _stored);
+        ELSE
+          _ignored := ${code}.forget_added(ARRAY[k]);
         END IF;
       ELSIF current_setting(${held}, true) <> ''
         AND current_setting('switchback.captured', true) IS DISTINCT FROM 'on' THEN
@@ -176,7 +179,8 @@ FROM ${move}.fences f, ${state}.state WHERE f.slice = ${sliceOfK} AND generation
                            set_config(${onlyItsRow}, concat(_only_its_row), true),
                            CASE WHEN _only_its_row AND ${rowsAreRecords} THEN set_config(
                              ${packed}, ${code}.parcel_of_own(k, _answer.epoch, _answer.counter,
-                                                              ${code}.pack_own(k, _after, true))::text, true) END);
+                                                              ${code}.pack_own(k, _after, true))::text, true)
+                                WHEN ${rowsAreRecords} THEN concat(${code}.forget_added(ARRAY[k])) END);
       ELSE
         _ignored := ${code}.post(ARRAY[k], true);
       END IF;

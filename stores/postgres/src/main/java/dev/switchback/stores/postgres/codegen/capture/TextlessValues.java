@@ -45,7 +45,12 @@ public final class TextlessValues {
     }
 
     private static SqlTemplate about(SqlTemplate template, List<String> tables) {
-        String holds = template.with("tables", Sql.textArray(tables)).render("move/bound_values#holds");
+        return about(template, Sql.textArray(tables));
+    }
+
+    /** Adds {@code doubtful} and {@code differs}, for the tables whose names that SQL gives as an array. */
+    public static SqlTemplate about(SqlTemplate template, String tables) {
+        String holds = template.with("tables", tables).render("move/bound_values#holds");
         return template.with("doubtful", template.with("holds", holds).render(TEMPLATES + "doubtful"))
                 .with("differs", Sql.literal(template.render(TEMPLATES + "differs")));
     }

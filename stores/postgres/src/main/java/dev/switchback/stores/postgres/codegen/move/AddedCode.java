@@ -5,6 +5,7 @@ import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.RowKey;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.codegen.blueprint.Blueprint;
+import dev.switchback.stores.postgres.codegen.capture.TextlessValues;
 import dev.switchback.stores.postgres.codegen.record.StoreCode;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
@@ -77,7 +78,14 @@ public record AddedCode(Blueprint blueprint) {
     String functions(SqlTemplate template) {
         Keys keys = blueprint.keys();
         Move move = Objects.requireNonNull(blueprint.move());
-        return withOrigin(StoreCode.storing(template), move.isOld(), move.shard())
+        String widths = blueprint.isOfAGroup()
+                ? template.render(TEMPLATES + "widths_in_a_group")
+                : "(VALUES " + Sql.list(blueprint.tables(), AddedCode::widthOf) + ")";
+        SqlTemplate comparing = TextlessValues.about(template, "ARRAY(SELECT relation FROM wider)");
+        return withOrigin(StoreCode.storing(comparing), move.isOld(), move.shard())
+                .with(
+                        "mayHaveGainedDoubtful",
+                        template.with("widths", widths).render(TEMPLATES + "may_have_gained_doubtful"))
                 .with("knownColumns", Sql.list(blueprint.tables(), this::knownOf))
                 .with(
                         "mayBeWider",
@@ -97,6 +105,11 @@ public record AddedCode(Blueprint blueprint) {
                                 keys.parts(),
                                 "ORDER BY " + Sql.columns("t.", keys.parts()) + " LIMIT _size"))
                 .render(TEMPLATES + "functions");
+    }
+
+    private static String widthOf(MappedTable table) {
+        return "(%s, %d)"
+                .formatted(Sql.literal(table.name()), table.table().columns().size());
     }
 
     private String knownOf(MappedTable table) {

@@ -38,6 +38,14 @@ BEGIN
 END $switchback$;
 
 -- name: functions
+-- An agent tells its client that the record is at fault.
+CREATE FUNCTION ${code}.refuse_value_of(_table regclass, _column name) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  RAISE USING ERRCODE = CASE WHEN ${code}.is_agent() THEN 'check_violation' ELSE 'feature_not_supported' END,
+    MESSAGE = format('switchback: this value of %s.%I reads back from its text as another, so it cannot move', _table, _column),
+    HINT = 'Write the value as its text reads, with a cast to text and back, or wait for contract.';
+END $switchback$;
+
 -- Its arguments name the columns, so that it pins none of them.
 CREATE FUNCTION ${code}.refuse_textless() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER ${pinned} AS $switchback$
 DECLARE
@@ -53,10 +61,7 @@ BEGIN
       _differs := true;
     END;
     IF _differs THEN
-      -- An agent tells its client that the record is at fault.
-      RAISE USING ERRCODE = CASE WHEN ${code}.is_agent() THEN 'check_violation' ELSE 'feature_not_supported' END,
-        MESSAGE = format('switchback: this value of %I.%I reads back from its text as another, so it cannot move', TG_TABLE_NAME, _column.attname),
-        HINT = 'Write the value as its text reads, with a cast to text and back, or wait for contract.';
+      PERFORM ${code}.refuse_value_of(TG_RELID, _column.attname);
     END IF;
   END LOOP;
   RETURN NULL;
