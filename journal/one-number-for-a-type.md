@@ -51,6 +51,11 @@ The SQL function `told_types` stays for 0.6's routers, and the upgrade takes ove
 `TypeNumbersTest`, `CarriedTypeNumbersTest`, and psycopg in `DriversIT`. One script compared what psycopg 3, psycopg2, asyncpg, node-postgres and psql read before a move with each of cutover, rollback, cutover and contract,
 on new and on kept connections, and compared `pg_dump` through the port with a direct one. All were equal.
 
+## Binary COPY
+It has no description, so its arrays could not be told from an application's `bytea`, and a driver that had registered the type read them as bytes. Now the port has the server describe the query that gives the same rows,
+in the same packet, and changes them as it does a result's (`BinaryCopy`). A table's generated columns are left out of a `COPY`, so those are asked for too. A string of several statements is cut around it, since an earlier one may make its table.
+Going by each value's form alone would have changed a `bytea` that holds an array's image.
+
 ## What is left
-Own numbers still leave in `COPY`, in JSON, and through an application's views and functions. A later question with such a number finds its type, unless that number is another type's first.
-A binary `COPY` has no description, so its arrays cannot be told from an application's `bytea`.
+Own numbers still leave in a text `COPY` of the catalogs, in JSON, and through an application's views and functions. A later question with such a number finds its type, unless that number is another type's first.
+To refuse catalog queries that give JSON would stop the tools that read a schema that way, though they use only numbers from that one answer. A view's or a function's `oid` cannot be told from one that the application has stored.

@@ -28,6 +28,10 @@ final class NumbersInRows {
     /** An array's count of dimensions, its flags and its elements' type. No composite with a field is shorter. */
     private static final int HEADER_BYTES = 12;
 
+    // A binary COPY sends each row as a DataRow would, but a header ahead of the first. No row has as many columns as its first two bytes say.
+    private static final int COPY_SIGNATURE = 'P' << Byte.SIZE | 'G';
+    private static final int COPY_HEADER_BYTES = 19;
+
     private static final Pattern NUMBER = Pattern.compile("(?<![\\d-])\\d{5,10}(?!\\d)");
     private static final Pattern ONLY_NUMBERS = Pattern.compile("[\\d {},NUL]++");
 
@@ -53,8 +57,15 @@ final class NumbersInRows {
         return portals.size() * BYTES_PER_PORTAL + (gathered == null ? 0 : gathered.capacity());
     }
 
-    void beforeQuery(TypeQuestion asked, Upstream server) {
+    void beforeQuery(CharSequence sql, Statement statement, TypeQuestion asked, Upstream server) {
         server.inTurn(() -> question = asked, null);
+        if (statement.kind() == Statement.Kind.COPY) {
+            beforeCopy(sql, server);
+        }
+    }
+
+    private void beforeCopy(CharSequence sql, Upstream server) {
+        BinaryCopy.in(sql).ifPresent(copy -> copy.describe(server, types, this::expect));
     }
 
     void beforeBind(Message bind, KeptStatement statement, TypeQuestion asked) {
@@ -66,6 +77,10 @@ final class NumbersInRows {
     void beforeExecute(Message execute, Upstream server) {
         String name = Wire.readText(execute.body());
         Portal portal = portals.get(name);
+        if (portal != null && portal.statement().statement.kind() == Statement.Kind.COPY) {
+            beforeCopy(portal.statement().text, server);
+            return;
+        }
         IntPredicate isBinary = portal == null ? null : portal.isBinary();
         if (portal == null || isBinary == null) {
             TypeQuestion asked = portal == null ? TypeQuestion.NONE : portal.question();
@@ -113,7 +128,7 @@ final class NumbersInRows {
     /** Null while a row is being held. */
     @Nullable
     Part toClient(Part reply) {
-        if (columns.isEmpty() || reply.type() != Backend.DATA_ROW) {
+        if (columns.isEmpty() || (reply.type() != Backend.DATA_ROW && reply.type() != Backend.COPY_DATA)) {
             return reply;
         }
         ByteBuf row = reply.bytes();
@@ -121,12 +136,17 @@ final class NumbersInRows {
             row = (gathered == null ? Unpooled.buffer() : gathered).writeBytes(row.duplicate());
             gathered = reply.isLast() ? null : row;
         }
-        return reply.isLast() ? new Part(Backend.DATA_ROW, changed(row.slice()), true, true) : null;
+        return reply.isLast() ? new Part(reply.type(), changed(row.slice()), true, true) : null;
     }
 
     /** In place, unless a value's length changes. */
     private ByteBuf changed(ByteBuf row) {
-        ByteBuf values = row.duplicate().skipBytes(Wire.HEADER_BYTES + Short.BYTES);
+        boolean beginsCopy = row.getShort(Wire.HEADER_BYTES) == COPY_SIGNATURE;
+        int firstValue = Wire.HEADER_BYTES + (beginsCopy ? COPY_HEADER_BYTES : 0) + Short.BYTES;
+        ByteBuf values = row.duplicate().skipBytes(firstValue);
+        if (!values.isReadable()) {
+            return row;
+        }
         Map<Integer, String> textsByOffset = new HashMap<>(0);
         int place = 0;
         for (NumberedColumn column : columns) {
@@ -144,15 +164,15 @@ final class NumbersInRows {
                 textsByOffset.put(offset, inDigits(value.toString(ISO_8859_1), column));
             }
         }
-        return textsByOffset.isEmpty() ? row : withTexts(row, textsByOffset);
+        return textsByOffset.isEmpty() ? row : withTexts(row, firstValue, textsByOffset);
     }
 
     private static ByteBuf nextValue(ByteBuf values) {
         return values.readSlice(Math.max(0, values.readInt()));
     }
 
-    private static ByteBuf withTexts(ByteBuf row, Map<Integer, String> textsByOffset) {
-        ByteBuf out = Unpooled.buffer(row.readableBytes()).writeBytes(row, Wire.HEADER_BYTES + Short.BYTES);
+    private static ByteBuf withTexts(ByteBuf row, int firstValue, Map<Integer, String> textsByOffset) {
+        ByteBuf out = Unpooled.buffer(row.readableBytes()).writeBytes(row, firstValue);
         while (row.isReadable()) {
             int offset = row.readerIndex();
             nextValue(row);

@@ -210,7 +210,7 @@ final class Prepared {
                 type == Frontend.PARSE || isWatchedQuery ? questionIn(sql, statement) : TypeQuestion.NONE;
         if (isWatchedQuery) {
             types.noteQuery(sql);
-            types.rows().beforeQuery(question, server);
+            types.rows().beforeQuery(sql, statement, question, server);
         }
         return types.tables().areWatched() && TableNumbers.isQuestion(sql)
                 ? types.tables().toServer(message)

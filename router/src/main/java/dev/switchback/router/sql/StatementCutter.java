@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Cuts SQL at the statements that begin or end a transaction. If it misses a commit, a move's new store refuses that. It also
- * cuts around a PREPARE, so that the server can be asked what it made of that, and ahead of the first statement about a savepoint.
+ * cuts around a PREPARE and a {@link BinaryCopy}, so that the server can be asked about those, and ahead of the first statement about a savepoint.
  */
 final class StatementCutter {
     /** The longest BEGIN that repeats no mode has twelve. */
@@ -46,6 +46,8 @@ final class StatementCutter {
     private int statementStart;
     private int position;
     private @Nullable String executed;
+    private boolean copiesOut;
+    private boolean namesBinary;
 
     // Of the piece so far.
     private @Nullable Kind kind;
@@ -89,9 +91,10 @@ final class StatementCutter {
         while (!words.isEmpty() || readStatement()) {
             Statement control = control();
             boolean prepares = words.getFirst().equals("prepare");
+            boolean standsAlone = prepares || (copiesOut && namesBinary);
             boolean isFirstAboutSavepoint =
                     savepointTag.isEmpty() && !ownSavepointTag().isEmpty();
-            if (kind != null && (control != null || prepares || isFirstAboutSavepoint)) {
+            if (kind != null && (control != null || standsAlone || isFirstAboutSavepoint)) {
                 return finishRun(statementStart, null);
             }
             if (control != null) {
@@ -100,7 +103,7 @@ final class StatementCutter {
             }
             addToRun();
             words.clear();
-            if (prepares || executes.size() + deallocates.size() >= MOST_NAMES) {
+            if (standsAlone || executes.size() + deallocates.size() >= MOST_NAMES) {
                 return finishRun(position, prepares ? preparation() : null);
             }
         }
@@ -131,6 +134,7 @@ final class StatementCutter {
     private boolean readStatement() {
         statementStart = position;
         executed = null;
+        copiesOut = namesBinary = false;
         boolean followsExecute = false;
         int wanted = 1;
         while (lexer.next()) {
@@ -140,6 +144,10 @@ final class StatementCutter {
                 if (words.size() < wanted) {
                     words.add(word());
                     wanted = wordsWanted(words.getFirst());
+                }
+                if (words.getFirst().equals("copy")) {
+                    copiesOut |= lexer.is("stdout");
+                    namesBinary |= BinaryCopy.namesFormat(lexer);
                 }
                 executed = followsExecute && executed == null ? nameAt(lexer) : executed;
                 followsExecute = lexer.is("execute") && MAY_EXECUTE.contains(words.getFirst());

@@ -255,6 +255,20 @@ final class Upstream extends ChannelInboundHandlerAdapter implements MessageRead
         return answer;
     }
 
+    /** The same, and tells the RowDescription, if there is one. Its error is the client's. */
+    void describeOnly(CharSequence sql, Consumer<ByteBuf> columns) {
+        closeOwn();
+        parse(OWN, sql, List.of()).onFailure(this::failClient);
+        Answer described = Answer.describing(part -> {
+            if (part.type() == Backend.ROW_DESCRIPTION) {
+                columns.accept(part.body());
+            }
+        });
+        Frontend.describe(out(), Frontend.STATEMENT, OWN);
+        expect(Frontend.DESCRIBE, described.onFailure(this::failClient), null, null);
+        closeOwn();
+    }
+
     private void closeOwn() {
         Frontend.close(out(), Frontend.PORTAL, OWN);
         expect(Frontend.CLOSE, new Answer(), null, null);

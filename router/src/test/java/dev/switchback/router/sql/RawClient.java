@@ -11,6 +11,7 @@ import dev.switchback.pgwire.Part;
 import dev.switchback.pgwire.ServerLogin;
 import dev.switchback.pgwire.Wire;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -40,6 +42,7 @@ final class RawClient extends ChannelInboundHandlerAdapter implements AutoClosea
 
     volatile byte[] firstValue;
     volatile int firstColumnType;
+    final List<String> copied = new CopyOnWriteArrayList<>();
     private final BlockingQueue<String> replies = new LinkedBlockingQueue<>();
     private final MessageReader reader = new MessageReader((_, _) -> false);
     private final ServerLogin.Established login;
@@ -130,6 +133,8 @@ final class RawClient extends ChannelInboundHandlerAdapter implements AutoClosea
         for (Part part = reader.next(); part != null; part = reader.next()) {
             if (part.type() == Backend.DATA_ROW && part.body().readShort() > 0) {
                 firstValue = Backend.readValues(part.body()).getFirst();
+            } else if (part.type() == Backend.COPY_DATA) {
+                copied.add(ByteBufUtil.hexDump(part.body()));
             } else if (part.type() == Backend.ROW_DESCRIPTION && part.body().readShort() > 0) {
                 firstColumnType =
                         Wire.skipText(part.body().skipBytes(2)).skipBytes(6).readInt();

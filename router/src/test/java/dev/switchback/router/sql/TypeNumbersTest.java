@@ -417,6 +417,36 @@ class TypeNumbersTest extends PortFixture {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "COPY kept TO STDOUT (FORMAT binary)",
+                "copy binary public.kept (pairs, \"raw\") to stdout;",
+                "COPY (SELECT 1, k, 'mood'::regtype::oid::text AS n FROM kept k) TO STDOUT WITH (FORMAT 'binary')",
+                "COPY (SELECT array_fill('glad'::mood, ARRAY[100000])) TO STDOUT BINARY",
+                "COPY (TABLE kept LIMIT 0) TO STDOUT BINARY",
+                "COPY absent TO STDOUT BINARY",
+                "CREATE TEMP TABLE t ON COMMIT DROP AS TABLE kept; COPY t TO STDOUT BINARY; COPY kept TO STDOUT; TABLE moods"
+            })
+    void soHaveThoseOfABinaryCopy(String copy) {
+        String likeAnArray = "%024x".formatted(numberOf(next, "mood"));
+        for (StandInStore each : List.of(store, next)) {
+            each.execute("""
+                    CREATE TABLE kept (gone int, n int, twice int GENERATED ALWAYS AS (2 * n) STORED, raw bytea, pairs pair[]);
+                    ALTER TABLE kept DROP gone;
+                    INSERT INTO kept (n, raw, pairs) VALUES (1, '\\x%s', ARRAY[('glad', 1)::pair]), (2, NULL, '{}')""".formatted(likeAnArray));
+        }
+        List<Consumer<ByteBuf>> ways = List.of(RawClient.query(copy), RawClient.run(copy).andThen(SYNC));
+        try (RawClient client = client();
+                RawClient direct = new RawClient(StandInStore.PORT, store.name)) {
+            cutOver();
+            for (Consumer<ByteBuf> way : ways) {
+                assertThat(client.send(way).read()).isEqualTo(direct.send(way).read());
+            }
+            assertThat(client.copied).isEqualTo(direct.copied);
+        }
+    }
+
     @Test
     void whatTheApplicationStoresIsLeftAlone() {
         int own = numberOf(next, "mood");
