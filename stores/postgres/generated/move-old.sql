@@ -2320,7 +2320,13 @@ CREATE FUNCTION switchbackfn_leave_requests.forget_added(_keys switchbackfn_leav
     LANGUAGE plpgsql
     AS $$
 BEGIN
-  IF EXISTS (SELECT FROM "switchbackmv_leave_requests".added) THEN
+  IF EXISTS (SELECT FROM "switchbackmv_leave_requests".added) OR -- One probe of an index for each table. A column that was added has a number above the count of those that we know.
+EXISTS (SELECT FROM (VALUES ('public.leave_requests', 8)) t(relation, width), LATERAL (
+  SELECT FROM pg_attribute WHERE attrelid = to_regclass(relation) AND attnum > width::smallint AND NOT attisdropped
+    AND (atttypid >= 16384 OR atttypid = ANY ('{tsquery, tsquery[]}'::regtype[])) OFFSET 0) a) THEN
+    IF current_setting('switchback.landing_1038803020', true) IS DISTINCT FROM 'on' AND (current_setting('switchback.wrapped_1038803020', true) <> '' OR NOT "switchbackfn_leave_requests".is_agent()) THEN
+      PERFORM "switchbackfn_leave_requests".require_added_read_back(_keys);
+    END IF;
     WITH kept AS MATERIALIZED (
       SELECT a.place, a.rows, (SELECT jsonb_agg(r) FROM jsonb_array_elements(a.rows) r
                                WHERE "switchbackfn_leave_requests".has_record(ROW(k."k1", k."k2")) AND NOT "switchbackfn_leave_requests".lacks_row(r)) AS staying
@@ -2580,6 +2586,24 @@ CREATE FUNCTION switchbackfn_leave_requests.has_copied(k switchbackfn_leave_requ
 BEGIN
   RETURN (SELECT bool_and(copied OR k > "switchbackfn_leave_requests".key_of(upto) OR (coalesce(copied_to, after) IS NOT NULL AND k <= "switchbackfn_leave_requests".key_of(coalesce(copied_to, after))))
           FROM "switchbackmv_leave_requests".ranges WHERE link = (0 * 1 + 0 / 1)::integer) IS TRUE;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.has_declining_code() RETURNS boolean
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN EXISTS (
+    SELECT FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
+    WHERE p.oid >= 16384 AND nspname !~ '^switchback[a-z]*_' AND coalesce(pg_get_function_sqlbody(p.oid), prosrc) ~* 'conflict[^;]*update[^;]*where'
+    UNION ALL
+    SELECT FROM pg_rewrite WHERE oid >= 16384 AND strpos(ev_action::text, ':onConflictWhere {') > 0
+    UNION ALL
+    -- Its type's bits are for a row, before, a delete and an update.
+    SELECT FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid JOIN pg_language l ON l.oid = prolang
+    WHERE tgtype & 3 = 3 AND tgtype & 24 <> 0 AND coalesce(pg_partition_root(tgrelid), tgrelid) = ANY ((SELECT ARRAY['public.leave_requests']::text[]::regclass[])::regclass[])
+      AND pronamespace::regnamespace::text !~ '^"?switchback[a-z]*_'
+      AND (lanname <> 'plpgsql' OR prosrc ~* '[[:<:]](new|old)[[:space:]]*:=[[:space:]]*null'
+           OR prosrc ~* concat('[[:<:]]return[[:>:]](?![[:space:]]+(old', CASE WHEN tgtype & 8 = 0 THEN '|new' END, ')[[:space:]]*;)')));
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.has_deferred_key_that_stays() RETURNS boolean
@@ -3168,7 +3192,10 @@ CREATE FUNCTION switchbackfn_leave_requests.is_bystander(_lost_is_apart boolean)
 DECLARE
   _is_blind boolean := CASE WHEN current_setting('switchback.held_1038803020', true) <> '' THEN NOT "switchbackfn_leave_requests".runs_users_code() ELSE false END;
 BEGIN
-  RETURN (_is_blind OR _lost_is_apart) AND NOT EXISTS (
+  IF NOT _is_blind AND (NOT _lost_is_apart OR "switchbackfn_leave_requests".may_have_declined() OR "switchbackfn_leave_requests".has_declining_code()) THEN
+    RETURN false;
+  END IF;
+  RETURN NOT EXISTS (
     SELECT FROM pg_locks l LEFT JOIN LATERAL (SELECT * FROM pg_class WHERE oid = l.relation OFFSET 0) c ON true
     WHERE l.pid = pg_backend_pid() AND CASE
       WHEN l.locktype = 'advisory' THEN NOT (CASE l.objsubid WHEN 2 THEN l.classid::bigint >> 8 = 1398227473 >> 8 ELSE l.classid::bigint = 4461624999284310016::bigint >> 32 END)
@@ -4804,6 +4831,10 @@ BEGIN
     WHERE p.oid >= 16384 AND CASE WHEN nspname !~ '^switchback[a-z]*_' THEN prosrc ~* '[[:<:]]xm(in|ax)[[:>:]]' END);
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.may_have_declined() RETURNS boolean
+    LANGUAGE sql STABLE
+    RETURN (NOT (current_setting('switchback.may_decline'::text, true) IS DISTINCT FROM 'on'::text));
+
 CREATE FUNCTION switchbackfn_leave_requests.may_lack_writes() RETURNS boolean
     LANGUAGE plpgsql
     AS $$
@@ -6002,6 +6033,7 @@ DECLARE
   _written text;
 BEGIN
   IF pg_column_size(_record) > 32768 OR ("switchbackfn_leave_requests".has_added_columns() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"))) THEN
+    PERFORM "switchbackfn_leave_requests".require_added_read_back(ARRAY[k]) WHERE ("switchbackfn_leave_requests".has_added_columns() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)")));
     RETURN NULL;
   END IF;
   IF _is_its_row IS NOT TRUE THEN
@@ -7696,10 +7728,7 @@ CASE WHEN num_nulls(%1$s) > 0 THEN false WHEN record_image_eq(ROW(%1$s), ROW(con
       _differs := true;
     END;
     IF _differs THEN
-      -- An agent tells its client that the record is at fault.
-      RAISE USING ERRCODE = CASE WHEN "switchbackfn_leave_requests".is_agent() THEN 'check_violation' ELSE 'feature_not_supported' END,
-        MESSAGE = format('switchback: this value of %I.%I reads back from its text as another, so it cannot move', TG_TABLE_NAME, _column.attname),
-        HINT = 'Write the value as its text reads, with a cast to text and back, or wait for contract.';
+      PERFORM "switchbackfn_leave_requests".refuse_value_of(TG_RELID, _column.attname);
     END IF;
   END LOOP;
   RETURN NULL;
@@ -7720,6 +7749,15 @@ BEGIN
   RAISE feature_not_supported USING
     MESSAGE = 'switchback: until contract, a write to this store commits only once the old store has it',
     HINT = 'Connect through a router''s SQL port, and end the transaction with a plain COMMIT.';
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.refuse_value_of(_table regclass, _column name) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RAISE USING ERRCODE = CASE WHEN "switchbackfn_leave_requests".is_agent() THEN 'check_violation' ELSE 'feature_not_supported' END,
+    MESSAGE = format('switchback: this value of %s.%I reads back from its text as another, so it cannot move', _table, _column),
+    HINT = 'Write the value as its text reads, with a cast to text and back, or wait for contract.';
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.rejected(_items switchbackfn_leave_requests.item[], _rejections switchbackfn_leave_requests.rejection[]) RETURNS switchbackfn_leave_requests.item[]
@@ -7818,6 +7856,47 @@ IF (_record."employee_id" = k.k1 AND _record."id" = k.k2) IS NOT TRUE THEN
   RAISE invalid_parameter_value USING MESSAGE = 'the key in the body is not the key in the path';
 END IF;
   RETURN _record;
+END $_$;
+
+CREATE FUNCTION switchbackfn_leave_requests.require_added_read_back(_keys switchbackfn_leave_requests.key[]) RETURNS void
+    LANGUAGE plpgsql
+    AS $_$
+DECLARE
+  _column record;
+  _differs boolean;
+BEGIN
+  FOR _column IN
+    WITH wider AS MATERIALIZED (
+      SELECT * FROM "switchbackfn_leave_requests".added_columns WHERE key <@ ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = to_regclass(relation)))
+    SELECT d.*, matches FROM (-- Of the columns in holds, those with a type that is not known to print exactly. A generated one is computed again.
+-- Each column of the tables with each type that it holds, at any depth of domains, arrays, ranges and composites.
+WITH RECURSIVE holds(relation, name, type, in_composite) AS (
+  SELECT attrelid, attname, atttypid, false FROM pg_attribute
+  WHERE attrelid IN (SELECT to_regclass(name) FROM unnest(ARRAY(SELECT relation FROM wider)) name) AND attnum > 0 AND NOT attisdropped
+  UNION
+  SELECT relation, name, part, in_composite OR t.typrelid <> 0 FROM holds JOIN pg_type t ON t.oid = type,
+    LATERAL (VALUES (t.typbasetype), (t.typelem)
+             UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0 AND NOT attisdropped
+             UNION ALL SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)) parts(part)
+  WHERE part <> 0)
+SELECT DISTINCT relation::regclass, name, format_type(atttypid, atttypmod) AS type
+FROM holds JOIN pg_type t ON t.oid = type JOIN pg_attribute ON (attrelid, attname) = (relation, name)
+WHERE typtype = 'b' AND typcategory <> 'A' AND attgenerated = ''
+  AND CASE typnamespace WHEN 'pg_catalog'::regnamespace THEN typname = 'tsquery'
+      ELSE typname NOT IN ('citext', 'hstore', 'ltree', 'vector', 'halfvec', 'sparsevec', 'geometry', 'geography') END
+ORDER BY 1, 2) d JOIN wider ON (to_regclass(wider.relation), wider.name) = (d.relation, d.name::text COLLATE "default")
+  LOOP
+    BEGIN
+      EXECUTE format('SELECT EXISTS (SELECT FROM unnest($1) k, LATERAL (SELECT * FROM %s t WHERE %s OFFSET 0) t WHERE %s)',
+                     _column.relation, _column.matches, format('-- For format, with a value and its type. Equal bytes spare a type its equality, and if it has none, unequal ones fail.
+CASE WHEN num_nulls(%1$s) > 0 THEN false WHEN record_image_eq(ROW(%1$s), ROW(concat(%1$s)::%2$s)) THEN false
+     ELSE NOT record_eq(ROW(%1$s), ROW(concat(%1$s)::%2$s)) END', format('t.%I', _column.name), _column.type))
+      INTO _differs USING _keys;
+    EXCEPTION WHEN undefined_function OR data_exception OR syntax_error THEN
+      _differs := true;
+    END;
+    PERFORM "switchbackfn_leave_requests".refuse_value_of(_column.relation, _column.name) WHERE _differs;
+  END LOOP;
 END $_$;
 
 CREATE FUNCTION switchbackfn_leave_requests.require_bystander(_lost_link integer, _lost_is_apart boolean) RETURNS void
@@ -10674,7 +10753,7 @@ BEGIN
              AND c.relnamespace::regnamespace::text !~ '^(pg_catalog$|"?switchback(fn|old|new|ix|mv|gate)?_)'
               AND coalesce(pg_partition_root(c.oid), c.oid) <> ALL ((SELECT ARRAY['public.leave_requests']::text[]::regclass[])::regclass[]))) IS TRUE,
     bool_or("switchbackfn_leave_requests".is_explicit(l.mode) AND c.relkind IN ('r', 'p', 'f', 'm', 'v') AND c.relpersistence <> 't'
-  AND c.relnamespace::regnamespace::text !~ '^(pg_catalog$|"?switchback(fn|old|new|ix|mv|gate)?_)') IS NOT TRUE
+  AND c.relnamespace::regnamespace::text !~ '^(pg_catalog$|"?switchback(fn|old|new|ix|mv|gate)?_)') IS NOT TRUE AND NOT "switchbackfn_leave_requests".may_have_declined()
   INTO wrote_own_tables, is_apart
   FROM pg_locks l LEFT JOIN LATERAL (SELECT * FROM pg_class WHERE oid = l.relation OFFSET 0) c ON true
   WHERE l.pid = pg_backend_pid() AND l.locktype IN ('relation', 'object') AND l.mode <> 'AccessShareLock';
@@ -12282,6 +12361,8 @@ SELECT * FROM "switchbackfn_leave_requests"."wait for contract of extract-leave,
           WHERE t.link = _link AND t."k1" = k.k1 AND t."k2" = k.k2 AND t.xid + 0 <> 0) INTO _apart;
         IF _apart AND current_setting('switchback.captured', true) IS DISTINCT FROM 'on' THEN
           _answer.parcel := "switchbackfn_leave_requests".pack_own(k, _after, true AND _stored);
+        ELSE
+          _ignored := "switchbackfn_leave_requests".forget_added(ARRAY[k]);
         END IF;
       ELSIF current_setting('switchback.held_1038803020', true) <> ''
         AND current_setting('switchback.captured', true) IS DISTINCT FROM 'on' THEN
@@ -12293,7 +12374,8 @@ SELECT * FROM "switchbackfn_leave_requests"."wait for contract of extract-leave,
                            set_config('switchback.only_its_row_1038803020', concat(_only_its_row), true),
                            CASE WHEN _only_its_row AND true THEN set_config(
                              'switchback.packed_1038803020', "switchbackfn_leave_requests".parcel_of_own(k, _answer.epoch, _answer.counter,
-                                                              "switchbackfn_leave_requests".pack_own(k, _after, true))::text, true) END);
+                                                              "switchbackfn_leave_requests".pack_own(k, _after, true))::text, true)
+                                WHEN true THEN concat("switchbackfn_leave_requests".forget_added(ARRAY[k])) END);
       ELSE
         _ignored := "switchbackfn_leave_requests".post(ARRAY[k], true);
       END IF;

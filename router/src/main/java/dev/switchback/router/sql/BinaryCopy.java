@@ -53,7 +53,8 @@ record BinaryCopy(String query, @Nullable String wholeTable) {
             return Optional.of(new BinaryCopy("TABLE " + table, nameIn(sql, tokens, source, to)));
         }
         String enclosed = between(sql, tokens, opening, to - 1);
-        return Optional.of(new BinaryCopy(opening == source ? enclosed : "SELECT " + enclosed + " FROM " + table, null));
+        return Optional.of(
+                new BinaryCopy(opening == source ? enclosed : "SELECT " + enclosed + " FROM " + table, null));
     }
 
     /** Without the comments, which a {@code regclass} may not have. */
@@ -65,7 +66,8 @@ record BinaryCopy(String query, @Nullable String wholeTable) {
     }
 
     private static String between(CharSequence sql, SqlTokens tokens, int before, int after) {
-        return sql.subSequence(tokens.at(before).end(), tokens.at(after).start()).toString();
+        return sql.subSequence(tokens.at(before).end(), tokens.at(after).start())
+                .toString();
     }
 
     /** Tells those of its columns that may hold types' numbers, just before its rows come. */
@@ -86,7 +88,9 @@ record BinaryCopy(String query, @Nullable String wholeTable) {
         return columns.stream()
                 .filter(column -> !places.contains(column.place()))
                 .map(column -> {
-                    long before = places.stream().filter(place -> place < column.place()).count();
+                    long before = places.stream()
+                            .filter(place -> place < column.place())
+                            .count();
                     return new NumberedColumn(column.place() - (int) before, column.content(), column.type(), true);
                 })
                 .toList();

@@ -24,6 +24,7 @@ final class Holder {
 
     /** The store then takes the transaction to have locked more than it wrote, should a commit be lost. */
     private static final String MAY_DECLINE_ROWS = "SET LOCAL switchback.may_decline = on";
+
     private static final String FATE = "SELECT pg_catalog.pg_xact_status($1::pg_catalog.text::pg_catalog.xid8)";
     private static final int FATE_LOOKS = 40;
     private static final Duration BETWEEN_FATE_LOOKS = Duration.ofMillis(50);

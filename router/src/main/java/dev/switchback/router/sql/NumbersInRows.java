@@ -28,7 +28,8 @@ final class NumbersInRows {
     /** An array's count of dimensions, its flags and its elements' type. No composite with a field is shorter. */
     private static final int HEADER_BYTES = 12;
 
-    // A binary COPY sends each row as a DataRow would, but a header ahead of the first. No row has as many columns as its first two bytes say.
+    // A binary COPY sends each row as a DataRow would, but a header ahead of the first. No row has as many columns as
+    // its first two bytes say.
     private static final int COPY_SIGNATURE = 'P' << Byte.SIZE | 'G';
     private static final int COPY_HEADER_BYTES = 19;
 

@@ -436,7 +436,8 @@ class TypeNumbersTest extends PortFixture {
                     ALTER TABLE kept DROP gone;
                     INSERT INTO kept (n, raw, pairs) VALUES (1, '\\x%s', ARRAY[('glad', 1)::pair]), (2, NULL, '{}')""".formatted(likeAnArray));
         }
-        List<Consumer<ByteBuf>> ways = List.of(RawClient.query(copy), RawClient.run(copy).andThen(SYNC));
+        List<Consumer<ByteBuf>> ways =
+                List.of(RawClient.query(copy), RawClient.run(copy).andThen(SYNC));
         try (RawClient client = client();
                 RawClient direct = new RawClient(StandInStore.PORT, store.name)) {
             cutOver();

@@ -144,8 +144,7 @@ class SharedSlotsTest {
     void aRowThatIsLockedAndThenNotWrittenCountsAsLocked(String declining) throws SQLException {
         cutOver("""
                 CREATE FUNCTION judge() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN IF NEW.n < 0 THEN RETURN %s; END IF; RETURN NEW; END';
-                CREATE TRIGGER judge BEFORE UPDATE ON people FOR EACH ROW EXECUTE FUNCTION judge()""".formatted(
-                        declining.startsWith("UPDATE") ? "NULL" : "OLD"));
+                CREATE TRIGGER judge BEFORE UPDATE ON people FOR EACH ROW EXECUTE FUNCTION judge()""".formatted(declining.startsWith("UPDATE") ? "NULL" : "OLD"));
         if (declining.contains("touch")) {
             next.alter("""
                     CREATE FUNCTION touch(int) RETURNS void LANGUAGE sql
