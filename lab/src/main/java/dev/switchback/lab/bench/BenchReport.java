@@ -22,6 +22,16 @@ final class BenchReport {
         return this;
     }
 
+    BenchReport putAll(BenchReport other) {
+        fields.putAll(other.fields);
+        return this;
+    }
+
+    /** For nesting it in another. */
+    Map<String, @Nullable Object> fields() {
+        return fields;
+    }
+
     /** Puts the median of a figure that is better when lower, and its worst as {@code worst_NAME}. */
     <T> BenchReport cost(String name, List<T> runs, ToDoubleFunction<T> figure) {
         return put(name, median(runs, figure))

@@ -63,7 +63,11 @@ final class CostFleet {
     }
 
     void up(String... flags) {
-        command(Stream.concat(Stream.of("up", "--shards", "1", "--routers", "1"), Stream.of(flags))
+        up(1, flags);
+    }
+
+    void up(int shards, String... flags) {
+        command(Stream.concat(Stream.of("up", "--shards", Integer.toString(shards), "--routers", "1"), Stream.of(flags))
                 .toArray(String[]::new));
         if (!flush) {
             for (List<String> urls : Fleet.superuserUrls(rig.fleetFolder()).values()) {

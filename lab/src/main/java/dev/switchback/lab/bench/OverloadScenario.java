@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -21,10 +22,10 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 
-/** One router, one agent and one shard, offered several times what they can serve. */
+/** One router, two agents and their shards, offered several times what they can serve. */
 @CommandLine.Command(name = "overload", description = "Measures what a fleet serves when it is offered far too much.")
 final class OverloadScenario implements Callable<Integer> {
-    private static final int CORES = 4;
+    private static final int FEWEST_CORES = 4;
     private static final int SATURATING_CONNECTIONS = 256;
     private static final int FIRST_RATE = 200;
     private static final int WATCH_SECONDS = 5;
@@ -40,15 +41,27 @@ final class OverloadScenario implements Callable<Integer> {
     private int connections = 15_000;
 
     @Option(
-            names = "--times",
+            names = "--shards",
             converter = Setup.Positive.class,
-            description = "Of capacity. Default: ${DEFAULT-VALUE}.")
-    private int times = 9;
+            description = "They share one core with the agents. Default: ${DEFAULT-VALUE}.")
+    private int shards = 1;
+
+    @Option(
+            names = "--cores",
+            converter = Setup.Positive.class,
+            description = "With more, the router and the load have more, and the agents are short. Default: ${DEFAULT-VALUE}.")
+    private int cores = FEWEST_CORES;
+
+    @Option(
+            names = "--times",
+            split = ",",
+            description = "Of capacity, one after another. Default: ${DEFAULT-VALUE}.")
+    private double[] times = {0.8, 2, 5, 9};
 
     @Option(
             names = "--seconds",
             converter = Setup.Positive.class,
-            description = "Of overload. Default: ${DEFAULT-VALUE}.")
+            description = "At each rate. Default: ${DEFAULT-VALUE}.")
     private int seconds = 20;
 
     @Option(names = "--warm-up", converter = Setup.Positive.class, description = "Seconds. Default: ${DEFAULT-VALUE}.")
@@ -105,15 +118,16 @@ final class OverloadScenario implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Cores.confineTo(CORES);
+        Cores.confineTo(cores);
         try (Rig rig = Rig.withoutFleet(new Employees(20_000, seed), keep)) {
             // With flushes, a busy disk would have more say in the worst second than the fleet has.
             CostFleet fleet = new CostFleet(rig, checkout, false);
-            fleet.up();
+            fleet.up(shards);
             fleet.adoptEmployees();
             SlowUploads uploads = new SlowUploads(fleet);
             report.put("seed", seed)
                     .put("connections", connections)
+                    .put("shards", shards)
                     .put("served_beside_3_slow_uploads", uploads.shareServedBeside(3))
                     .put("served_beside_30_slow_uploads", uploads.shareServedBeside(30));
             shareOutCores(rig);
@@ -130,15 +144,17 @@ final class OverloadScenario implements Callable<Integer> {
     /** The generator gets half, beside the controllers, or it would take the fleet's time and fail to offer its load. */
     private static void shareOutCores(Rig rig) throws InterruptedException {
         List<Integer> cores = Cores.allowed();
-        if (cores.size() < CORES) {
-            Bench.progress("with fewer than " + CORES + " cores, the generator shares the fleet's");
+        if (cores.size() < FEWEST_CORES) {
+            Bench.progress("with fewer than " + FEWEST_CORES + " cores, the generator shares the fleet's");
             return;
         }
+        int half = cores.size() / 2;
+        List<Integer> ofLoad = cores.subList(half, cores.size());
         for (FleetProcess process : rig.fleet().processes()) {
             List<Integer> own = switch (process.role()) {
-                case "router" -> cores.subList(0, 1);
-                case "controller" -> cores.subList(2, CORES);
-                default -> cores.subList(1, 2);
+                case "router" -> cores.subList(0, half - 1);
+                case "controller" -> ofLoad;
+                default -> cores.subList(half - 1, half);
             };
             Cores.pin(process.pid(), own);
             for (ProcessHandle child :
@@ -146,28 +162,39 @@ final class OverloadScenario implements Callable<Integer> {
                 Cores.pin(child.pid(), own);
             }
         }
-        Cores.pin(ProcessHandle.current().pid(), cores.subList(2, CORES));
+        Cores.pin(ProcessHandle.current().pid(), ofLoad);
     }
 
     private void flood(CostFleet fleet, Load load) {
         double capacity = capacity(load);
         Bench.progress("capacity: %,.0f requests a second".formatted(capacity));
         load.connect(Math.max(0, connections - SATURATING_CONNECTIONS));
+        report.put("capacity_per_second", capacity);
+        List<BenchReport> steps = new ArrayList<>();
+        for (double multiple : times) {
+            steps.add(offer(fleet, load, multiple, capacity));
+        }
+        report.putAll(steps.getLast());
+        noteMemory(fleet);
+        report.put("steps", steps.stream().map(BenchReport::fields).toList());
+    }
+
+    private BenchReport offer(CostFleet fleet, Load load, double multiple, double capacity) {
         load.mark("overload");
         Usage usage = new Usage(fleet.rig().fleet().processes());
-        load.setRate((int) (times * capacity / 2));
+        load.setRate((int) (multiple * capacity / 2));
         Span flood = Span.watch(seconds);
-        report.put("cores_used", usage.cores());
+        BenchReport step = new BenchReport().put("times", multiple).put("cores_used", usage.cores());
         load.mark("after");
         load.setRate((int) (capacity / 4));
         Span after = Span.watch(WATCH_SECONDS).in(load);
         load.drain();
         flood = flood.in(load);
         long[] served = flood.eachSecond(OverloadScenario::isServed);
-        report.put("capacity_per_second", capacity)
-                .put("offered_per_second", flood.perSecond(_ -> true))
+        return step.put("offered_per_second", flood.perSecond(_ -> true))
                 .put("served_per_second", flood.perSecond(OverloadScenario::isServed))
                 .put("share_of_capacity", flood.perSecond(OverloadScenario::isServed) / capacity)
+                .put("prompt_share_of_capacity", flood.perSecond(OverloadScenario::isPrompt) / capacity)
                 .put("worst_second", Arrays.stream(served).min().orElseThrow())
                 .put("refused_per_second", flood.perSecond(OverloadScenario::isRefused))
                 .put("unknown_per_second", flood.perSecond(call -> call.failed() && call.status() != 503))
@@ -177,8 +204,8 @@ final class OverloadScenario implements Callable<Integer> {
                 .put("served_p99_ms", flood.millis(OverloadScenario::isServed, 99))
                 .put("last_half_served_p99_ms", flood.lastHalf().millis(OverloadScenario::isServed, 99))
                 .put("served_each_second", served)
-                .put("failed_each_second_after", after.eachSecond(Exchange::failed));
-        noteMemory(fleet);
+                .put("failed_each_second_after", after.eachSecond(Exchange::failed))
+                .put("late_each_second_after", after.eachSecond(call -> isServed(call) && !isPrompt(call)));
     }
 
     /** With few enough connections that nothing is refused, and always more to send than they can carry. */
@@ -220,6 +247,10 @@ final class OverloadScenario implements Callable<Integer> {
 
     private static boolean isServed(Exchange call) {
         return !call.failed();
+    }
+
+    private static boolean isPrompt(Exchange call) {
+        return isServed(call) && call.done() - call.scheduled() <= SECOND_NANOS;
     }
 
     /** By the router. A request that found every connection busy was never sent, and took no time. */

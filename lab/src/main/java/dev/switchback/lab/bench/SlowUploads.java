@@ -23,7 +23,8 @@ final class SlowUploads {
 
     SlowUploads(CostFleet fleet) {
         fleet.rig().shards().execute("CREATE TABLE notes (id int PRIMARY KEY, body text)");
-        String file = "{dataset: notes, store: main, tables: {notes: {record_key: id}}}";
+        String file =
+                "{dataset: notes, store: main, placement: {column: id, rule: modulo}, tables: {notes: {record_key: id}}}";
         fleet.command("adopt", fleet.rig().file("notes.yaml", file), "--wait");
         router = fleet.router();
     }
