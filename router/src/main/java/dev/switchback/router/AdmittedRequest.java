@@ -13,7 +13,6 @@ import dev.switchback.protocol.data.Operation.Kind;
 import dev.switchback.protocol.data.RecordResult;
 import dev.switchback.protocol.data.SettleRequest;
 import dev.switchback.protocol.spec.Slicing;
-import dev.switchback.router.Forwarder.Safety;
 import dev.switchback.router.Forwarder.Stamped;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;

@@ -8,7 +8,6 @@ import dev.switchback.protocol.data.DataRequest;
 import dev.switchback.protocol.search.SearchReply;
 import dev.switchback.protocol.search.SearchRequest;
 import dev.switchback.router.AgentLink.Outcome;
-import dev.switchback.router.Forwarder.Safety;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.http.HttpClientRequest;

@@ -5,13 +5,14 @@ import dev.switchback.node.Channel.Frame;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.http.HttpConnection;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The calls under way on one open {@link Channel}. One that has left a ping unanswered gets no calls until it is heard
+ * The calls under way on one open {@link Channel}. One that is doubted, for leaving a ping unanswered, gets no calls until it is heard
  * from, and is closed when it has none: the other end may be gone without a word, and TCP would take minutes to notice.
  */
 final class AgentChannel implements Channel.Receiver {
@@ -23,6 +24,7 @@ final class AgentChannel implements Channel.Receiver {
     private final Map<Integer, Channel.Receiver> calls = new HashMap<>();
     private int lastCall = PING;
     private @Nullable Promise<Void> nextFrame;
+    private long pingedNanos;
     private boolean doubted;
     private boolean closed;
 
@@ -57,9 +59,18 @@ final class AgentChannel implements Channel.Receiver {
     Future<Void> ping() {
         if (nextFrame == null) {
             nextFrame = Promise.promise();
+            pingedNanos = System.nanoTime();
             channel.send(new Frame(PING, Channel.ASKS, 0, new byte[0]));
         }
         return nextFrame.future();
+    }
+
+    boolean owesPing() {
+        return nextFrame != null;
+    }
+
+    boolean wasPingedBefore(Duration ago) {
+        return System.nanoTime() - pingedNanos >= ago.toNanos();
     }
 
     void doubt() {

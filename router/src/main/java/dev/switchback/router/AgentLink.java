@@ -3,7 +3,6 @@ package dev.switchback.router;
 import dev.switchback.node.Channel;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.search.SearchReply;
-import dev.switchback.router.Forwarder.Safety;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientRequest;
@@ -182,9 +181,30 @@ final class AgentLink {
     /** Either connection can die alone, so each is tried. */
     private Future<?> ping() {
         AgentChannel pinged = channel;
-        return pinged == null || pinged.isClosed()
-                ? Future.failedFuture("no channel")
-                : pinged.ping().timeout(limits.suspectAfter()).onFailure(_ -> pinged.doubt());
+        if (pinged == null || pinged.isClosed()) {
+            return Future.failedFuture("no channel");
+        }
+        if (!pinged.owesPing()) {
+            // Both may have died, and only calls by HTTP would then have that connection replaced.
+            var _ = pinged.ping().timeout(limits.writeTimeout()).onFailure(_ -> pinged.doubt());
+        }
+        return pinged.ping().timeout(limits.suspectAfter());
+    }
+
+    /**
+     * An agent that is short of processors is late on both connections, and calls by HTTP would cost it several times as much.
+     * So a channel is at fault only if it is late while HTTP answers.
+     */
+    private void doubtChannelIfSilent() {
+        AgentChannel pinged = channel;
+        if (pinged == null || !pinged.owesPing()) {
+            return;
+        }
+        if (pinged.wasPingedBefore(limits.suspectAfter())) {
+            pinged.doubt();
+        } else {
+            var _ = ping().onFailure(_ -> pinged.doubt());
+        }
     }
 
     private void heard() {
@@ -196,6 +216,7 @@ final class AgentLink {
     void heardOverHttp() {
         silentOverHttp = false;
         timesHeardOverHttp++;
+        doubtChannelIfSilent();
         heard();
     }
 

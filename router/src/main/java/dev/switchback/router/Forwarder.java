@@ -46,26 +46,6 @@ final class Forwarder {
     private final Allowance<String> searchAllowance;
     private final Retries paced;
 
-    /** What may be done when a call's answer is lost. */
-    enum Safety {
-        /** Sent again, also when the agent has lost the store's answer. */
-        READ,
-        /** As a read, but an agent may hold it as long as a write during a switch, and then the store takes its own time. */
-        SEARCH,
-        /** Sent again, but an agent that says "unknown" has the last word. */
-        SETTLE,
-        /** Never sent again. */
-        WRITE,
-        /** As a write, but any agent can tell what became of it. So it waits for a silent one only while its server would. */
-        LANDING,
-        /** As a write, but the old store may need far longer, so it waits while the agent is heard from. */
-        LARGE_LANDING;
-
-        boolean writes() {
-            return this == WRITE || this == LANDING || this == LARGE_LANDING;
-        }
-    }
-
     /**
      * Something to ask of a shard.
      *
@@ -241,7 +221,7 @@ final class Forwarder {
                         || problem.code().equals(SettleRequest.BACKLOG)) {
                     ofOtherStore = problem;
                 }
-                if (backoff.elapsed().compareTo(passOverAfter) >= 0) {
+                if (!problem.code().equals(DataReply.SHARD_BUSY) && backoff.elapsed().compareTo(passOverAfter) >= 0) {
                     passOverAfter = backoff.elapsed().plus(REFUSING_BEFORE_NEXT_AGENT);
                     agentsSkipped++;
                 }

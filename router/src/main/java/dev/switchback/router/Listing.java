@@ -43,7 +43,7 @@ final class Listing {
         Cursor from = position;
         int wanted = Math.min(limit - records.size() + 1, Limits.PAGE_RECORDS);
         Forwarder.ShardCall call =
-                new Forwarder.ShardCall(from.dataset(), ListRequest.PATH, Forwarder.Safety.READ, current -> {
+                new Forwarder.ShardCall(from.dataset(), ListRequest.PATH, Safety.READ, current -> {
                     current.slicing().requireRecordApi();
                     from.requireNumbering(current);
                     shards = current.slicing().routedShards();

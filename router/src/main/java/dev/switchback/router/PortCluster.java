@@ -9,7 +9,6 @@ import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.PortRequest;
 import dev.switchback.protocol.data.SettleRequest;
 import dev.switchback.protocol.routing.RoutingTable;
-import dev.switchback.router.Forwarder.Safety;
 import dev.switchback.router.port.PortFleet;
 import io.vertx.core.Context;
 import io.vertx.core.Future;

@@ -172,6 +172,29 @@ class ChannelTest extends RouterFixture {
     }
 
     @Test
+    void aLateChannelIsKeptWhileHttpDoesNoBetter() throws IOException {
+        startWithAChannel(limits(LONG, SHORT, SHORT.multipliedBy(3), LONG));
+        spareAgent.close();
+        agent.hung = true;
+        channels.silenceThoseOpen();
+
+        var _ = sendAsync("GET", KEY, new byte[0]);
+
+        await(() -> channels.ignored.get() >= 5 || agent.ignored.get() > 0);
+        assertThat(agent.ignored).hasValue(0);
+    }
+
+    @Test
+    void butNotForLongerThanAWriteWaits() throws IOException {
+        startWithAChannel(limits(LONG, SHORT, LONG, SHORT.multipliedBy(5)));
+        agent.hung = true;
+        channels.silenceThoseOpen();
+
+        assertProblem(put(KEY), 504, "outcome_unknown");
+        await(() -> channels.closed.get() == 1);
+    }
+
+    @Test
     void aWriteIsNotSentAfterOneThatAHungAgentHasLeftUnanswered() throws Exception {
         start(patient());
         leaveAWriteUnanswered();

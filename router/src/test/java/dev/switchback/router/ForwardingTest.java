@@ -82,6 +82,21 @@ class ForwardingTest extends RouterFixture {
     }
 
     @Test
+    void butOneThatIsOnlyBusyKeepsItsWrites() throws IOException {
+        start(patient());
+        CompletableFuture<HttpServerRequest> held = agent.willHold();
+        CompletableFuture<HttpResponse<String>> write = putAsync(KEY);
+        HttpServerRequest waiting = held.join();
+        agent.vertx.setTimer(
+                2 * SHORT.toMillis(),
+                _ -> FakeServer.reply(waiting, DataReply.failed(503, DataReply.SHARD_BUSY, "waited too long")));
+
+        assertThat(write.join().statusCode()).isEqualTo(201);
+        assertThat(agent.requests).hasSize(2);
+        assertThat(spareAgent.requests).isEmpty();
+    }
+
+    @Test
     void aWriteThatNobodyTakesIsSafeToRetry() throws IOException {
         start(limits(SHORT, LONG.dividedBy(2), LONG, LONG));
         agent.usual = _ -> NOT_NOW;

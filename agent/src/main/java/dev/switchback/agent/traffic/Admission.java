@@ -5,6 +5,7 @@ import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.search.SearchReply;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -17,12 +18,15 @@ public final class Admission {
     private static final Problem OVERLOADED =
             Problem.of(503, "overloaded", "too many requests are waiting at the agent");
 
+    private static final long SILENCE_NANOS = Duration.ofSeconds(1).toNanos();
+
     private final FairShare bytes;
 
     /** {@link Payloads} counts these before it can know whose they are. */
     private final FairShare largeBodies;
 
     private final String owner;
+    private volatile long answeredNanos = System.nanoTime() - SILENCE_NANOS;
 
     public Admission() {
         this(new FairShare(BUDGET_BYTES, 1), new FairShare(Payloads.BODY_CEILING_BYTES, 1), "");
@@ -48,7 +52,18 @@ public final class Admission {
 
     /** Runs the call if there is room for it, and sheds it otherwise. */
     public CompletableFuture<DataReply> admit(int bodyBytes, Supplier<CompletableFuture<DataReply>> call) {
-        return admit(bodyBytes, call, problem -> CompletableFuture.completedFuture(new DataReply.Failed(problem)));
+        return admit(bodyBytes, call, problem -> CompletableFuture.completedFuture(new DataReply.Failed(problem)))
+                .thenApply(this::tellBusyFromCutOff);
+    }
+
+    /** A router stays with a busy agent, so one whose shard has answered nothing lately must not pass for that. */
+    private DataReply tellBusyFromCutOff(DataReply reply) {
+        if (!(reply instanceof DataReply.Failed(var problem)) || problem.status() < 500) {
+            answeredNanos = System.nanoTime();
+        } else if (problem.code().equals(DataReply.SHARD_BUSY) && System.nanoTime() - answeredNanos >= SILENCE_NANOS) {
+            return DataReply.failed(503, "shard_silent", problem.detail());
+        }
+        return reply;
     }
 
     /** The same for a search, which blocks, on a thread of its own. */

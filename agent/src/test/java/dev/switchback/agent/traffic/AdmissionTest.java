@@ -33,6 +33,21 @@ class AdmissionTest {
         assertThat(admits(agent.ofShard("moved", 0), asText)).isFalse();
     }
 
+    @Test
+    void onlyAShardThatHasLatelyAnsweredIsCalledBusy() {
+        DataReply busy = DataReply.failed(503, DataReply.SHARD_BUSY, "waited too long");
+        Admission answering = agent.ofShard("people", 0);
+        passOn(answering, DataReply.failed(404, "not_found", "no such record"));
+
+        assertThat(passOn(answering, busy)).isEqualTo(busy);
+        assertThat(passOn(agent.ofShard("people", 1), busy))
+                .isEqualTo(DataReply.failed(503, "shard_silent", "waited too long"));
+    }
+
+    private static DataReply passOn(Admission shard, DataReply reply) {
+        return shard.admit(0, () -> CompletableFuture.completedFuture(reply)).join();
+    }
+
     private void stall(Admission shard, int bodyBytes) {
         while (admits(shard, bodyBytes)) {
             assertThat((long) waiting.size() * bodyBytes).isLessThan(Payloads.BODY_CEILING_BYTES);

@@ -23,6 +23,9 @@ public sealed interface DataReply {
     /** One record has too many writes waiting. It says nothing of its shard. */
     String RECORD_OVERLOADED = "record_overloaded";
 
+    /** The request waited too long, but its agent does reach the shard. Another would only contend with it for the same locks. */
+    String SHARD_BUSY = "shard_busy";
+
     /** One result for each operation, in order. */
     record Served(List<RecordResult> results) implements DataReply {}
 
