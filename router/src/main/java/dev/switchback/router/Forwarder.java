@@ -221,7 +221,8 @@ final class Forwarder {
                         || problem.code().equals(SettleRequest.BACKLOG)) {
                     ofOtherStore = problem;
                 }
-                if (!problem.code().equals(DataReply.SHARD_BUSY) && backoff.elapsed().compareTo(passOverAfter) >= 0) {
+                if (!problem.code().equals(DataReply.SHARD_BUSY)
+                        && backoff.elapsed().compareTo(passOverAfter) >= 0) {
                     passOverAfter = backoff.elapsed().plus(REFUSING_BEFORE_NEXT_AGENT);
                     agentsSkipped++;
                 }

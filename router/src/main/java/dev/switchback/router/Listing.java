@@ -42,19 +42,17 @@ final class Listing {
     Future<RecordBodies.Page> fill() {
         Cursor from = position;
         int wanted = Math.min(limit - records.size() + 1, Limits.PAGE_RECORDS);
-        Forwarder.ShardCall call =
-                new Forwarder.ShardCall(from.dataset(), ListRequest.PATH, Safety.READ, current -> {
-                    current.slicing().requireRecordApi();
-                    from.requireNumbering(current);
-                    shards = current.slicing().routedShards();
-                    List<Route> routes = current.shards().get(from.shard()).routes();
-                    List<Epoch> epochs = routes.stream().map(Route::epoch).toList();
-                    return new Forwarder.Stamped(
-                            from.shard(),
-                            routes,
-                            new ListRequest(
-                                    from.dataset(), from.shard(), epochs, from.after(), wanted, from.shapedAt()));
-                });
+        Forwarder.ShardCall call = new Forwarder.ShardCall(from.dataset(), ListRequest.PATH, Safety.READ, current -> {
+            current.slicing().requireRecordApi();
+            from.requireNumbering(current);
+            shards = current.slicing().routedShards();
+            List<Route> routes = current.shards().get(from.shard()).routes();
+            List<Epoch> epochs = routes.stream().map(Route::epoch).toList();
+            return new Forwarder.Stamped(
+                    from.shard(),
+                    routes,
+                    new ListRequest(from.dataset(), from.shard(), epochs, from.after(), wanted, from.shapedAt()));
+        });
         return forwarder.forward(call, share).compose(this::add);
     }
 

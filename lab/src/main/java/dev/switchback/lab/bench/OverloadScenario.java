@@ -49,13 +49,11 @@ final class OverloadScenario implements Callable<Integer> {
     @Option(
             names = "--cores",
             converter = Setup.Positive.class,
-            description = "With more, the router and the load have more, and the agents are short. Default: ${DEFAULT-VALUE}.")
+            description =
+                    "With more, the router and the load have more, and the agents are short. Default: ${DEFAULT-VALUE}.")
     private int cores = FEWEST_CORES;
 
-    @Option(
-            names = "--times",
-            split = ",",
-            description = "Of capacity, one after another. Default: ${DEFAULT-VALUE}.")
+    @Option(names = "--times", split = ",", description = "Of capacity, one after another. Default: ${DEFAULT-VALUE}.")
     private double[] times = {0.8, 2, 5, 9};
 
     @Option(
