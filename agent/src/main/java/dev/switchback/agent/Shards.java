@@ -416,7 +416,7 @@ final class Shards implements AutoCloseable {
                                 dataset.slicing().link(index).to(),
                                 to -> new ServerLinks(agent, to, link ->
                                         (LinkWork) open(held, link).shardOrLink()));
-                StorePair ends = StorePair.open(driver, dataset, index, threads);
+                StorePair ends = StorePair.open(driver, dataset, index, threads, server.sealWatch());
                 return new Opened(
                         new LinkWork(
                                 dataset,

@@ -269,7 +269,7 @@ final class Network {
     private static String stepOf(Method method) {
         return switch (method.getDeclaringClass().getSimpleName() + "." + method.getName()) {
             case "Decisions.land" -> "landSealed";
-            case "Seals.look" -> "lookAtSeals";
+            case "Seals.look", "Seals.lookAt" -> "lookAtSeals";
             case "Authority.listOfLink" -> "list";
             default -> method.getName();
         };

@@ -1,5 +1,6 @@
 package dev.switchback.agent.move;
 
+import dev.switchback.agent.move.stream.SealWatch;
 import dev.switchback.protocol.orders.DatasetOrders;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -10,11 +11,16 @@ public final class ServerLinks {
     private final String agent;
     private final int newShard;
     private final IntFunction<LinkWork> ofLink;
+    private final SealWatch sealWatch = new SealWatch();
 
     public ServerLinks(String agent, int newShard, IntFunction<LinkWork> ofLink) {
         this.agent = agent;
         this.newShard = newShard;
         this.ofLink = ofLink;
+    }
+
+    public SealWatch sealWatch() {
+        return sealWatch;
     }
 
     /**

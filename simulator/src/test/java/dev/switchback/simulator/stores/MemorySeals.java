@@ -38,6 +38,15 @@ record MemorySeals(MemorySide side) implements Seals {
     }
 
     @Override
+    public List<InFlight> lookAt(List<Integer> links) {
+        return links.stream()
+                .map(link -> new MemorySeals(new MemorySide(
+                                side.server(), side.shardIndex(), link, side.isOld(), side.layout(), side.committer()))
+                        .look())
+                .toList();
+    }
+
+    @Override
     public void finish(Unfinished prepared, boolean landed) {
         if (prepared.place().equals(transactions().run())) {
             transactions().finishPrepared(side.link(), prepared.seal().transaction(), landed);

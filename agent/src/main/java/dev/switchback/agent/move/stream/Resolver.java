@@ -8,54 +8,62 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Ends the sealed transactions that their holders have left, as the old store has decided them. It needs no controller, what it
+ * Ends a link's sealed transactions that their holders have left, as the old store has decided them. It needs no controller, what it
  * remembers is only for status, and any number may run. Its times only spare healthy holders: to take one for dead is safe.
  */
 public final class Resolver {
     private static final Logger LOG = LoggerFactory.getLogger(Resolver.class);
 
-    private static final Duration BETWEEN_PASSES = Duration.ofMillis(200);
-    private static final Duration AFTER_A_FAILURE = Duration.ofSeconds(1);
     private static final Duration ORPHANED_AFTER = Duration.ofSeconds(1);
-
-    /** Longer than a write is tried, so that one which a lost commit holds up sees that resolved. */
-    private static final Duration WANTED_FOR = Duration.ofSeconds(5);
-
     private static final Duration LONGEST_DRAIN_POLL = Duration.ofMillis(20);
 
+    private final int link;
     private final String oldName;
     private final Decisions decisions;
     private final Seals seals;
+    private final SealWatch watch;
+    private final AtomicBoolean resolving = new AtomicBoolean();
     private volatile @Nullable String unresolved;
     private volatile long rolledForward;
     private volatile OptionalInt heldUpBy = OptionalInt.empty();
-    private long wantedUntilNanos;
-    private boolean running;
-    private boolean retired;
+    private volatile boolean retired;
 
-    public Resolver(String oldName, Decisions decisions, Seals seals) {
+    public Resolver(int link, String oldName, Decisions decisions, Seals seals, SealWatch watch) {
+        this.link = link;
         this.oldName = oldName;
         this.decisions = decisions;
         this.seals = seals;
+        this.watch = watch;
     }
 
-    /** Has passes go on for some seconds, on a thread of their own, so that a store which hangs holds up nothing else. */
-    public synchronized void keepRunning() {
-        wantedUntilNanos = System.nanoTime() + WANTED_FOR.toNanos();
-        if (!running && !retired) {
-            running = true;
-            Thread.startVirtualThread(this::run);
+    /** Has the server's passes cover this link for some seconds. */
+    public void keepRunning() {
+        if (!retired) {
+            watch.want(this);
         }
     }
 
-    synchronized void retire() {
+    void retire() {
         retired = true;
+    }
+
+    boolean isRetired() {
+        return retired;
+    }
+
+    int link() {
+        return link;
+    }
+
+    Seals seals() {
+        return seals;
     }
 
     /**
@@ -101,33 +109,46 @@ public final class Resolver {
         return rolledForward;
     }
 
-    private void run() {
-        while (isWanted()) {
-            Duration pause = BETWEEN_PASSES;
-            try {
-                resolveOrphans(look());
-            } catch (StoreException e) {
-                pause = e.kind() == StoreException.Kind.CONTENDED ? BETWEEN_PASSES : AFTER_A_FAILURE;
-            } catch (RuntimeException e) {
-                LOG.error("a pass over the sealed transactions failed", e);
-                pause = AFTER_A_FAILURE;
-            }
-            LockSupport.parkNanos(pause.toNanos());
+    /** Takes what a pass has found. It does not wait, since the old shard may hang, and the pass is the other links' too. */
+    void take(Seals.InFlight seen) {
+        note(seen);
+        if (seen.transactions().stream().noneMatch(Resolver::isOrphan)) {
+            unresolved = null;
+        } else if (resolving.compareAndSet(false, true)) {
+            Thread.startVirtualThread(() -> {
+                try {
+                    resolveOrphans(seen);
+                } catch (RuntimeException e) {
+                    // A later pass tries again, or finds that the trouble is over.
+                    keepRunning();
+                    LockSupport.parkNanos(SealWatch.pauseAfter(e).toNanos());
+                } finally {
+                    resolving.set(false);
+                }
+            });
         }
     }
 
-    private synchronized boolean isWanted() {
-        running = !retired && System.nanoTime() - wantedUntilNanos < 0;
-        unresolved = running ? unresolved : null;
-        heldUpBy = running ? heldUpBy : OptionalInt.empty();
-        return running;
+    /** With no more passes, nothing would tell of their end. */
+    void forgetTroubles() {
+        unresolved = null;
+        heldUpBy = OptionalInt.empty();
     }
 
     private Seals.InFlight look() {
         Seals.InFlight seen = seals.look();
+        note(seen);
+        return seen;
+    }
+
+    private void note(Seals.InFlight seen) {
         rolledForward = seen.rolledForward();
         heldUpBy = seen.heldUpBy();
-        return seen;
+    }
+
+    private static boolean isOrphan(Seals.Unfinished sealed) {
+        return sealed.state() == Seals.State.LOST
+                || (sealed.state() == Seals.State.PREPARED && sealed.age().compareTo(ORPHANED_AFTER) >= 0);
     }
 
     /** One that fails keeps none of the others waiting, since it may need rows that they hold. */
@@ -137,7 +158,7 @@ public final class Resolver {
             try {
                 if (each.state() == Seals.State.LOST) {
                     resolveLost(each);
-                } else if (each.state() == Seals.State.PREPARED && each.age().compareTo(ORPHANED_AFTER) >= 0) {
+                } else if (isOrphan(each)) {
                     seals.finish(each, hasLanded(each));
                 }
             } catch (StoreException e) {

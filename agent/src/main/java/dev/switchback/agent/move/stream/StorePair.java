@@ -50,6 +50,12 @@ public record StorePair(
     }
 
     public static StorePair open(StoreDriver driver, DatasetOrders orders, int link, Executor threads) {
+        return open(driver, orders, link, threads, new SealWatch());
+    }
+
+    /** The same, with the watch that the links of its new server share. */
+    public static StorePair open(
+            StoreDriver driver, DatasetOrders orders, int link, Executor threads, SealWatch watch) {
         MigrationOrders migration = Objects.requireNonNull(orders.migration());
         Link shards = orders.slicing().link(link);
         String oldName = orders.store().shardName(shards.from());
@@ -58,7 +64,7 @@ public record StorePair(
         Side old = driver.openSide(orders, link, true);
         Decisions decisions = old.decisions();
         Seals seals = driver.openSide(orders, link, false).seals();
-        Resolver resolver = new Resolver(oldName, decisions, seals);
+        Resolver resolver = new Resolver(link, oldName, decisions, seals, watch);
         Commit commit = new Commit(oldName, decisions, old.fences(), seals, resolver::keepRunning, threads);
         Side next = driver.openNewSide(orders, link, new RoutedHolder(commit, distance));
         return new StorePair(

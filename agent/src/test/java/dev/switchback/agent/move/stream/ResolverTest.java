@@ -36,7 +36,7 @@ class ResolverTest {
                     given -> ((Seal) given[0]).transaction() % 2 == 1 ? Verdict.Yes.CONFIRMED : new Verdict.NotLanded(),
                     "recordsOf",
                     _ -> List.of()));
-    private final Resolver resolver = new Resolver("main-0", decisions, new Scripted());
+    private final Resolver resolver = new Resolver(0, "main-0", decisions, new Scripted(), new SealWatch());
 
     @Test
     void aLostCommitIsRolledForwardBeforeItsSlotIsReleased() {
@@ -115,6 +115,11 @@ class ResolverTest {
         @Override
         public InFlight look() {
             return looks.remove();
+        }
+
+        @Override
+        public List<InFlight> lookAt(List<Integer> links) {
+            throw new AssertionError("a drain asks about its own link");
         }
 
         @Override

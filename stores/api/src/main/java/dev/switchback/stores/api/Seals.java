@@ -54,6 +54,9 @@ public interface Seals {
     /** It waits for no lock that an application or a step may hold. */
     InFlight look();
 
+    /** The same for each of these links of the server, in their order, and by one question. */
+    List<InFlight> lookAt(List<Integer> links);
+
     /** Commits a prepared one, or rolls it back. */
     void finish(Unfinished prepared, boolean landed);
 

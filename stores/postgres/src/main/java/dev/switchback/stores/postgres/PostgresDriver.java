@@ -50,6 +50,7 @@ import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.model.Moving;
 import dev.switchback.stores.postgres.move.PostgresSide;
+import dev.switchback.stores.postgres.move.ServerCalls;
 import dev.switchback.stores.postgres.move.recovery.LastWrites;
 import dev.switchback.stores.postgres.move.schema.EarlierMove;
 import dev.switchback.stores.postgres.move.schema.JointInstall;
@@ -95,6 +96,7 @@ import org.jspecify.annotations.Nullable;
 public final class PostgresDriver implements StoreDriver {
     private volatile PortClaims claims = _ -> PortBackends.NONE;
     private final Map<String, Server> servers = new ConcurrentHashMap<>();
+    private final Map<List<Object>, ServerCalls> calls = new ConcurrentHashMap<>();
     private final ChangePollers pulses = new ChangePollers();
 
     @Override
@@ -409,12 +411,16 @@ public final class PostgresDriver implements StoreDriver {
     private PostgresSide side(DatasetOrders dataset, int link, boolean old, CommitMode ending) {
         DatasetShard datasetShard = siteOfSide(dataset, link, old);
         Link ends = dataset.slicing().link(link);
+        Move move = Move.of(dataset, link, old);
         return new PostgresSide(
                 datasetShard,
-                Move.of(dataset, link, old),
+                move,
                 link,
                 ending,
                 siteOfSide(dataset, link, !old),
+                calls.computeIfAbsent(
+                        List.of(datasetShard.server(), move.ownLinks()),
+                        _ -> new ServerCalls(move.ownLinks().size())),
                 new JointInstall(),
                 later -> newStoreCheck(later).ofLink(ends.from(), ends.to()),
                 later -> newStoreCheck(later).ofOrder(ends.from(), ends.to()));

@@ -3,6 +3,13 @@ package dev.switchback.stores.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.switchback.stores.postgres.sql.SqlTemplate;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.api.SideLook;
+import java.util.concurrent.CompletableFuture;
+import java.util.ArrayList;
+import java.sql.Statement;
+import java.sql.Connection;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.spec.Placement;
 import java.sql.SQLException;
@@ -32,6 +39,36 @@ class MergingMoveTest {
     @AfterEach
     void close() throws SQLException {
         rig.close();
+    }
+
+    @Test
+    void linksThatAskTogetherShareALookAndEachGetsItsOwnFacts() throws SQLException {
+        cutOver("");
+        SqlTemplate names = Names.of(Fixtures.DATASET).template();
+        next.alter(names.fill("UPDATE ${move}.ranges SET copied_records = 100 + link"));
+        List<CompletableFuture<SideLook>> looks = new ArrayList<>();
+        try (Connection inTheWay = next.connectOwner();
+                Statement statement = inTheWay.createStatement()) {
+            statement.execute(names.fill("BEGIN; LOCK ${move}.writers"));
+            for (int i = 0; i < 20; i++) {
+                int link = i % 2;
+                CompletableFuture<Thread> asking = new CompletableFuture<>();
+                looks.add(CompletableFuture.supplyAsync(
+                        () -> rig.lookAtNew(link),
+                        task -> asking.complete(Thread.ofVirtual().start(task))));
+                while (asking.join().getState() == Thread.State.RUNNABLE) {
+                    Thread.yield();
+                }
+            }
+        }
+
+        List<SideLook> seen = looks.stream().map(CompletableFuture::join).toList();
+        assertThat(seen.stream().map(SideLook::number).distinct()).hasSizeLessThan(seen.size() / 2);
+        List<Long> alone = List.of(rig.lookAtNew(0).copiedRecords(), rig.lookAtNew(1).copiedRecords());
+        assertThat(alone).doesNotHaveDuplicates();
+        for (int i = 0; i < seen.size(); i++) {
+            assertThat(seen.get(i).copiedRecords()).isEqualTo(alone.get(i % 2));
+        }
     }
 
     @Test

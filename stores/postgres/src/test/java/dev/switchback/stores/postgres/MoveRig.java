@@ -2,6 +2,7 @@ package dev.switchback.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.stores.api.SideLook;
 import dev.switchback.agent.LoneAgent;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
@@ -688,6 +689,10 @@ final class MoveRig implements AutoCloseable {
 
     Side side(int link, boolean isOld) {
         return driver.openSide(orders, link, isOld);
+    }
+
+    SideLook lookAtNew(int link) {
+        return side(link, false).look(orders, "").orElseThrow();
     }
 
     /** Begins a transaction in the first new shard. */

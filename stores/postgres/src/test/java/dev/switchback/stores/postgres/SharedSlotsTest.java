@@ -3,6 +3,7 @@ package dev.switchback.stores.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.sql.Connection;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation.Kind;
 import dev.switchback.protocol.spec.Placement;
@@ -96,6 +97,38 @@ class SharedSlotsTest {
                 .close();
 
         assertHeldUp(locking);
+    }
+
+    @Test
+    void oneQuestionFindsWhatEachLinkHasInFlight() throws SQLException {
+        cutOver("");
+        assertThat(statesOfLinks()).containsExactly(List.of(), List.of());
+        try (HeldSession open = rig.begin("UPDATE people SET n = 1 WHERE id = 1").seal()) {
+            assertThat(statesOfLinks()).containsExactly(List.of(), List.of(Seals.State.OPEN));
+            open.end(open.land());
+        }
+        Connection serializable = next.connectOwner();
+        serializable.setTransactionIsolation(Connection.TRANSACTION_SERIALIZABLE);
+        try (HeldSession prepared = rig.begin(serializable, "UPDATE people SET n = 2 WHERE id = 1").seal()) {
+            rig.lose("UPDATE people SET n = 1 WHERE id = 2");
+            assertThat(statesOfLinks()).containsExactly(List.of(Seals.State.LOST), List.of(Seals.State.PREPARED));
+
+            // Its slot may go to another transaction, as every slot does in a restart.
+            next.texts(NAMES.fill("SELECT setval(${code}.slot(number), 0) FROM ${code}.slots_of(1)"));
+            assertThat(statesOfLinks().getLast()).containsExactly(Seals.State.PREPARED);
+
+            next.alter(NAMES.fill("DROP FUNCTION ${code}.with_unfinished"));
+            assertThat(statesOfLinks())
+                    .as("by the functions of 0.6")
+                    .containsExactly(List.of(Seals.State.LOST), List.of(Seals.State.PREPARED));
+            prepared.end(prepared.land());
+        }
+    }
+
+    private List<List<Seals.State>> statesOfLinks() {
+        return seals(0).lookAt(List.of(1, 0, 1)).subList(1, 3).stream()
+                .map(link -> link.transactions().stream().map(Seals.Unfinished::state).toList())
+                .toList();
     }
 
     @Test

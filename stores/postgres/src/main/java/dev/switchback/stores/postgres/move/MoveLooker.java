@@ -2,10 +2,10 @@ package dev.switchback.stores.postgres.move;
 
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Json;
-import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.MirrorFacts;
 import dev.switchback.protocol.orders.ShardOrders;
+import dev.switchback.protocol.spec.Layout;
 import dev.switchback.stores.api.Environment;
 import dev.switchback.stores.api.SideLook;
 import dev.switchback.stores.api.Standing;
@@ -41,20 +41,40 @@ import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads what one end of a link holds. */
-record MoveLooker(DatasetShard datasetShard, Move move, int link) {
+/**
+ * Reads what one server of a move holds, once for all the links that ask.
+ *
+ * @param old the dataset's layout
+ */
+record MoveLooker(DatasetShard datasetShard, Move move, Layout old, MigrationOrders migration) {
+
+    /** One link's part in a look. */
+    record Asked(int link, ShardOrders orders, String oldFingerprint) {}
 
     private record Seen(
-            Standing standing,
             String fingerprint,
             boolean shapeChanged,
             boolean built,
+            List<String> writers,
+            long replicaLagMillis,
+            List<SeenLink> links,
+            @Nullable String stamp,
+            List<String> disabledTriggers,
+            @Nullable String lastChange,
+            boolean subscribes) {}
+
+    private record SeenLink(
+            Standing standing,
             long round,
             long verifiedRound,
             @Nullable String verdictFingerprint,
@@ -64,118 +84,160 @@ record MoveLooker(DatasetShard datasetShard, Move move, int link) {
             long verifiedRecords,
             Flagged misfits,
             Flagged differences,
-            List<String> writers,
-            long replicaLagMillis,
-            @Nullable String stamp,
-            List<String> disabledTriggers,
-            @Nullable String lastChange,
-            @Nullable Flagged displaced,
-            boolean subscribes) {}
+            @Nullable Flagged displaced) {}
 
     private record Stored(String boot, String moving, long format, boolean keepsDisplaced) {}
 
     private record Held(String boot, Optional<Moving> moving, boolean keepsDisplaced) {}
 
-    Optional<SideLook> look(DatasetOrders orders, String oldFingerprint) {
+    /** What a look has found that is the same for each link. Some of it is read only if it concerns one of them. */
+    private record OfServer(
+            long number,
+            String boot,
+            Seen seen,
+            Fingerprint fingerprint,
+            Function<Optional<Blocker>, Optional<Blocker>> fault,
+            List<Blocker> obstacles,
+            List<Blocker> contractBlockers,
+            List<String> endingKeys,
+            boolean outdated,
+            Map<String, Set<String>> scripts,
+            Environment environment) {}
+
+    List<Optional<SideLook>> look(List<Asked> links) {
         try (Session session = datasetShard.server().background()) {
-            return look(session, orders, oldFingerprint);
+            return look(session, links);
         }
     }
 
-    private Optional<SideLook> look(Session session, DatasetOrders orders, String oldFingerprint) {
-        SqlTemplate template = datasetShard.names().template().with("link", link);
-        LookStart start = LookStart.of(session, datasetShard.names()).orElse(null);
+    private List<Optional<SideLook>> look(Session session, List<Asked> links) {
+        Names names = datasetShard.names();
+        LookStart start = LookStart.of(session, names).orElse(null);
         if (start == null) {
-            return Optional.empty();
+            return Collections.nCopies(links.size(), Optional.empty());
         }
-        start.zone().follow(datasetShard.server(), datasetShard.names(), session);
+        start.zone().follow(datasetShard.server(), names, session);
         Held stored = held(session, start);
         String boot = stored.boot();
         Optional<Moving> moving = stored.moving();
         if (!move.isOld()
                 && moving.filter(held -> held.layout().equals(move.layout().id()))
                         .isEmpty()) {
-            return Optional.empty();
+            return Collections.nCopies(links.size(), Optional.empty());
         }
-        ShardOrders ofLink = orders.shards().get(link);
-        EarlierRun run = new EarlierRun(session, datasetShard.names(), ofLink, boot);
+        Function<Asked, EarlierRun> run = link -> new EarlierRun(session, names, link.orders(), boot);
         if (moving.isEmpty() || moving.get().isOfAnEarlierMoveThan(move)) {
-            if (run.endOnShard()) {
-                return look(session, orders, oldFingerprint);
+            if (links.stream().map(run).anyMatch(EarlierRun::endOnShard)) {
+                return look(session, links);
             }
             MirrorFacts nothing = MirrorFacts.untouched(move.layout().id());
-            return Optional.of(
-                    new SideLook(start.number(), boot, null, "", nothing, List.of(), 0, 0, 0, Duration.ZERO, false));
+            return Collections.nCopies(
+                    links.size(),
+                    Optional.of(new SideLook(
+                            start.number(), boot, null, "", nothing, List.of(), 0, 0, 0, Duration.ZERO, false)));
         }
         requireThisMove(moving.get());
-        session.execute(template.render("move/move_ranges#update_writers") + ";\n"
-                + AddedCode.noteDroppedColumns(datasetShard.names(), move));
-        Seen seen = session.records(query(template, start.present().facts(), stored.keepsDisplaced()), Seen.class)
+        session.execute(names.template().render("move/move_ranges#update_writers") + ";\n"
+                + AddedCode.noteDroppedColumns(names, move));
+        Seen seen = session.records(query(start.present().facts(), stored.keepsDisplaced()), Seen.class, (Object)
+                        links.stream().mapToInt(Asked::link).toArray())
                 .getFirst();
-        // Recovered controllers may not know a contracted store's run, and a readmit would need the old store.
-        boolean contracted = !move.isOld() && seen.standing().alone();
-        if (!contracted
-                && seen.standing().valid()
-                && ofLink.epoch().isAfter(seen.standing().highestEpoch())
-                && run.endOnLink(move.isOld())) {
-            return look(session, orders, oldFingerprint);
+        for (int i = 0; i < links.size(); i++) {
+            SeenLink link = seen.links().get(i);
+            // Recovered controllers may not know a contracted store's run, and a readmit would need the old store.
+            if (!isContracted(link)
+                    && link.standing().valid()
+                    && links.get(i).orders().epoch().isAfter(link.standing().highestEpoch())
+                    && run.apply(links.get(i)).endOnLink(move.isOld())) {
+                return look(session, links);
+            }
         }
-        CodeVersion stamp = CodeVersion.parse(seen.stamp(), datasetShard.names());
-        if ((move.isOld() || seen.shapeChanged()) && orders.layout().holdsAGroup() && !stamp.isOfEarlierRelease()) {
-            new NewTables(session, datasetShard.names()).tend(seen.shapeChanged());
+        OfServer server = ofServer(session, start, boot, moving.get(), seen);
+        return IntStream.range(0, links.size())
+                .mapToObj(i -> Optional.of(ofLink(server, seen.links().get(i), links.get(i))))
+                .toList();
+    }
+
+    private OfServer ofServer(Session session, LookStart start, String boot, Moving moving, Seen seen) {
+        Names names = datasetShard.names();
+        CodeVersion stamp = CodeVersion.parse(seen.stamp(), names);
+        if ((move.isOld() || seen.shapeChanged()) && old.holdsAGroup() && !stamp.isOfEarlierRelease()) {
+            new NewTables(session, names).tend(seen.shapeChanged());
         }
-        if (contracted) {
+        if (seen.links().stream().anyMatch(this::isContracted)) {
             // Facts would have recovered controllers finish the contract.
             stamp.requireNotAheadOf(move.amendment());
         }
         Fingerprint own = new Fingerprint(
                 seen.fingerprint(),
                 seen.lastChange() == null
-                        ? new Changes(session, datasetShard.names()).lastChange(seen.fingerprint())
+                        ? new Changes(session, names).lastChange(seen.fingerprint())
                         : Optional.of(seen.lastChange()).filter(words -> !words.isEmpty()));
-        boolean cutOver = move.isOld() && seen.standing().fences().stream().noneMatch(Standing.Fence::authority);
-        return Optional.of(new SideLook(
+        boolean cutOver = seen.links().stream().anyMatch(this::hasCutOver);
+        Map<Optional<Blocker>, Optional<Blocker>> faults = new HashMap<>();
+        return new OfServer(
                 start.number(),
                 boot,
-                seen.standing(),
-                own.text(),
-                new MirrorFacts(
-                        move.layout().id(),
-                        seen.copied(),
-                        seen.built(),
-                        false,
-                        seen.verifiedRound(),
-                        withObstacles(
-                                session,
-                                Objects.requireNonNull(orders.migration()).stage(),
-                                seen,
-                                Flagged.faults(
-                                        seen.misfits(),
-                                        seen.differences(),
-                                        fault(
-                                                session,
-                                                seen,
-                                                stamp,
-                                                voided(
-                                                        seen.verdictFingerprint(),
-                                                        own,
-                                                        Fingerprint.parse(oldFingerprint))))),
-                        cutOver ? contractBlockers(session, moving.get()) : List.of(),
-                        List.of(),
-                        cutOver ? EndingKeys.ofMove(session, orders.layout(), move) : List.of()),
-                seen.writers(),
-                seen.copied() ? seen.copiedRecords() : Math.max(seen.totalRecords(), seen.copiedRecords()),
-                seen.copiedRecords(),
-                seen.round() == Objects.requireNonNull(orders.migration()).verifyRound() ? seen.verifiedRecords() : 0,
-                Duration.ofMillis(seen.replicaLagMillis()),
+                seen,
+                own,
+                voided -> faults.computeIfAbsent(voided, _ -> fault(session, seen, stamp, voided)),
+                isGivenBack() ? List.of() : obstacles(session, seen),
+                cutOver ? contractBlockers(session, moving) : List.of(),
+                cutOver ? EndingKeys.ofMove(session, old, move) : List.of(),
                 stamp.callsForRefit(
                                 move.amendment(),
                                 seen.shapeChanged()
-                                        && new Unamended(session, datasetShard.names(), orders.layout(), move.layout())
-                                                .holdsUpAnUpgradeOf(stamp))
+                                        && new Unamended(session, names, old, move.layout()).holdsUpAnUpgradeOf(stamp))
                         || (!move.isOld() && new LateKeys(datasetShard).areUnfinished(session)),
-                awaitsCutover(seen) ? SchemaHistories.scripts(session, datasetShard.names()) : Map.of(),
-                mayChangeStore(orders) ? environment(session, start) : Environment.NONE));
+                seen.links().stream().anyMatch(this::awaitsCutover)
+                        ? SchemaHistories.scripts(session, names)
+                        : Map.of(),
+                mayChangeStore() ? environment(session, start) : Environment.NONE);
+    }
+
+    private SideLook ofLink(OfServer server, SeenLink link, Asked asked) {
+        Seen seen = server.seen();
+        return new SideLook(
+                server.number(),
+                server.boot(),
+                link.standing(),
+                server.fingerprint().text(),
+                new MirrorFacts(
+                        move.layout().id(),
+                        link.copied(),
+                        seen.built(),
+                        false,
+                        link.verifiedRound(),
+                        isGivenBack() ? List.of(EarlierMove.FAULT) : faults(server, link, asked),
+                        hasCutOver(link) ? server.contractBlockers() : List.of(),
+                        List.of(),
+                        hasCutOver(link) ? server.endingKeys() : List.of()),
+                seen.writers(),
+                link.copied() ? link.copiedRecords() : Math.max(link.totalRecords(), link.copiedRecords()),
+                link.copiedRecords(),
+                link.round() == migration.verifyRound() ? link.verifiedRecords() : 0,
+                Duration.ofMillis(seen.replicaLagMillis()),
+                server.outdated(),
+                awaitsCutover(link) ? server.scripts() : Map.of(),
+                server.environment());
+    }
+
+    /** Contract would drop a displaced write. */
+    private List<Blocker> faults(OfServer server, SeenLink link, Asked asked) {
+        Optional<Blocker> voided =
+                voided(link.verdictFingerprint(), server.fingerprint(), Fingerprint.parse(asked.oldFingerprint()));
+        List<Blocker> all = new ArrayList<>(Flagged.faults(
+                link.misfits(), link.differences(), server.fault().apply(voided)));
+        all.addAll(server.obstacles());
+        Optional.ofNullable(link.displaced())
+                .flatMap(displaced -> displaced.blocker(
+                        "displaced_writes",
+                        "had a write by plain SQL on a restored disk, and another that the disk lacked",
+                        "read what gave way in the old store's table "
+                                + datasetShard.names().state()
+                                + ".repairs, write again what you need of it, and then delete those rows"))
+                .ifPresent(all::add);
+        return List.copyOf(all);
     }
 
     private Environment environment(Session session, LookStart start) {
@@ -187,12 +249,24 @@ record MoveLooker(DatasetShard datasetShard, Move move, int link) {
                 .varyingIn(move.transplant().varying());
     }
 
-    private static boolean mayChangeStore(DatasetOrders orders) {
-        return Objects.requireNonNull(orders.migration()).stage() == MigrationOrders.Stage.MIRRORING;
+    private boolean mayChangeStore() {
+        return migration.stage() == MigrationOrders.Stage.MIRRORING;
     }
 
-    private boolean awaitsCutover(Seen seen) {
-        return seen.standing().fences().stream().anyMatch(fence -> fence.authority() == move.isOld());
+    private boolean isGivenBack() {
+        return move.transplant().isOfAnEarlierRelease() && mayChangeStore();
+    }
+
+    private boolean awaitsCutover(SeenLink link) {
+        return link.standing().fences().stream().anyMatch(fence -> fence.authority() == move.isOld());
+    }
+
+    private boolean hasCutOver(SeenLink link) {
+        return move.isOld() && !awaitsCutover(link);
+    }
+
+    private boolean isContracted(SeenLink link) {
+        return !move.isOld() && link.standing().alone();
     }
 
     private Optional<Blocker> fault(Session session, Seen seen, CodeVersion stamp, Optional<Blocker> voided) {
@@ -219,29 +293,28 @@ record MoveLooker(DatasetShard datasetShard, Move move, int link) {
         return new Held(stored.boot(), Optional.of(Json.read(stored.moving(), Moving.class)), stored.keepsDisplaced());
     }
 
-    private String query(SqlTemplate template, boolean keepsFacts, boolean keepsDisplaced) {
+    private String query(boolean keepsFacts, boolean keepsDisplaced) {
+        String link = "asked.wanted";
+        SqlTemplate template = datasetShard.names().template().with("link", link);
+        String displaced = Flagged.query(
+                template.fill("${move}.displaced JOIN ${state}.repairs ON id = repair WHERE link = ${link}"),
+                "'the ' || (rows ->> 'displaced_from') || ' store''s write gave way'",
+                "id");
         String look = Flagged.queries(
                         template, datasetShard.slicing(), datasetShard.names().move(), "link = " + link)
                 .with("standing", template.render("move/move_fences#standing"))
                 .with("replicaLag", template.render("shard/shard#replica_lag"))
                 .with("totals", PassCode.ofLink(template, link).totals())
+                .with("displaced", move.isOld() && keepsDisplaced ? displaced : "NULL")
                 .render("move/move_ranges#look");
-        String displaced = Flagged.query(
-                template.fill("${move}.displaced JOIN ${state}.repairs ON id = repair WHERE link = ${link}"),
-                "'the ' || (rows ->> 'displaced_from') || ' store''s write gave way'",
-                "id");
         return template.with("look", LookStart.withStampAndTriggers(datasetShard.names(), look, "true"))
                 .with("lastChange", keepsFacts ? template.render("shard/looks#last_change") : "NULL")
-                .with("displaced", move.isOld() && keepsDisplaced ? displaced : "NULL")
                 .render("shard/looks#with_obstacles");
     }
 
-    /** The fence would stop a subscription that writes the old store at cutover, and contract would drop a displaced write. */
-    private List<Blocker> withObstacles(Session session, MigrationOrders.Stage stage, Seen seen, List<Blocker> faults) {
-        if (move.transplant().isOfAnEarlierRelease() && stage == MigrationOrders.Stage.MIRRORING) {
-            return List.of(EarlierMove.FAULT);
-        }
-        List<Blocker> all = new ArrayList<>(faults);
+    /** The fence would stop a subscription that writes the old store at cutover. */
+    private List<Blocker> obstacles(Session session, Seen seen) {
+        List<Blocker> all = new ArrayList<>();
         Keyless.fault(session, datasetShard.names()).ifPresent(all::add);
         if (move.transplant().takesWholeDatabase()) {
             new PostgresMaterializedViews(datasetShard, move.isOld())
@@ -251,15 +324,7 @@ record MoveLooker(DatasetShard datasetShard, Move move, int link) {
         if (seen.subscribes()) {
             all.addAll(Subscriptions.inTheWay(session, datasetShard.names()));
         }
-        Optional.ofNullable(seen.displaced())
-                .flatMap(displaced -> displaced.blocker(
-                        "displaced_writes",
-                        "had a write by plain SQL on a restored disk, and another that the disk lacked",
-                        "read what gave way in the old store's table "
-                                + datasetShard.names().state()
-                                + ".repairs, write again what you need of it, and then delete those rows"))
-                .ifPresent(all::add);
-        return List.copyOf(all);
+        return all;
     }
 
     private static Optional<Blocker> voided(@Nullable String verdict, Fingerprint own, Fingerprint ofOld) {

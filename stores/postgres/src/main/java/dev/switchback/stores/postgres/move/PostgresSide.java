@@ -3,6 +3,8 @@ package dev.switchback.stores.postgres.move;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.spec.Layout;
+import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.stores.api.Contents;
 import dev.switchback.stores.api.Copies;
 import dev.switchback.stores.api.Decisions;
@@ -28,7 +30,6 @@ import dev.switchback.stores.postgres.codegen.drift.Facts;
 import dev.switchback.stores.postgres.codegen.record.Keyless;
 import dev.switchback.stores.postgres.jdbc.CommitMode;
 import dev.switchback.stores.postgres.jdbc.Session;
-import dev.switchback.stores.postgres.jdbc.WorkQueue;
 import dev.switchback.stores.postgres.model.Alteration;
 import dev.switchback.stores.postgres.model.CodeVersion;
 import dev.switchback.stores.postgres.model.Installed;
@@ -63,10 +64,11 @@ import dev.switchback.stores.postgres.shard.PostgresShard;
 import dev.switchback.stores.postgres.shard.Regeneration;
 import dev.switchback.stores.postgres.shard.UniqueRule;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -75,6 +77,7 @@ import java.util.stream.Stream;
  *
  * @param ending of each call that writes records
  * @param peer the link's other end
+ * @param calls shared with the server's other links
  * @param newShardCheck fails unless the link's new shard may be given the move's tables
  * @param orderCheck fails unless the link's two shards sort its keys alike
  */
@@ -84,14 +87,11 @@ public record PostgresSide(
         int link,
         CommitMode ending,
         DatasetShard peer,
+        ServerCalls calls,
         JointInstall jointInstall,
         Consumer<DatasetOrders> newShardCheck,
         Consumer<DatasetOrders> orderCheck)
         implements Side {
-    /** All links of a move begin at the same moment, and on a small machine would together leave no processor for the clients. */
-    private static final WorkQueue INSTALLS =
-            new WorkQueue(Math.max(1, Runtime.getRuntime().availableProcessors() / 4), Duration.ofSeconds(5));
-
     @Override
     public Shard shard() {
         return new PostgresShard(datasetShard, ending);
@@ -129,7 +129,7 @@ public record PostgresSide(
 
     @Override
     public Seals seals() {
-        return new PostgresSeals(datasetShard, link);
+        return new PostgresSeals(datasetShard, link, calls.seals);
     }
 
     @Override
@@ -188,7 +188,10 @@ public record PostgresSide(
                 .standbys()
                 .notesOf(datasetShard.names())
                 .clearIfDue(datasetShard.server(), datasetShard.names());
-        return new MoveLooker(datasetShard, asOrdered(orders), link).look(orders, oldFingerprint);
+        MoveLooker looker = new MoveLooker(
+                datasetShard, asOrdered(orders), orders.layout(), Objects.requireNonNull(orders.migration()));
+        return calls.looks.ask(
+                looker, new MoveLooker.Asked(link, orders.shards().get(link), oldFingerprint), looker::look);
     }
 
     @Override
@@ -202,6 +205,11 @@ public record PostgresSide(
                         .getFirst();
             }
         }
+        String ofPort = writers;
+        return calls.obstacles.ask(List.of(ofPort, hasNotified), () -> obstaclesTo(ofPort, hasNotified));
+    }
+
+    private List<Blocker> obstaclesTo(String writers, boolean hasNotified) {
         try (Session session = datasetShard.server().background()) {
             Preparing preparing = Preparing.of(
                     session, Installed.require(session, datasetShard.names()).tables(), writers);
@@ -221,21 +229,34 @@ public record PostgresSide(
         if (ofOld.isEmpty()) {
             return List.of();
         }
-        try (Session session = datasetShard.server().background()) {
-            return EndingKeys.rulesOfMove(
-                    ofOld, UniqueRule.of(session, asOrdered(orders).layout()), move.links());
-        }
+        Layout added = asOrdered(orders).layout();
+        return calls.endingRules.ask(List.of(ofOld, added), () -> {
+            try (Session session = datasetShard.server().background()) {
+                return EndingKeys.rulesOfMove(ofOld, UniqueRule.of(session, added), move.links());
+            }
+        });
     }
 
     @Override
     public void install(DatasetOrders orders, LockAttempt attempt) {
-        INSTALLS.inTurn(() -> {
+        StoreSpec store = move.isOld()
+                ? orders.store()
+                : Objects.requireNonNull(
+                                Objects.requireNonNull(orders.migration()).move())
+                        .store();
+        AtomicBoolean made = new AtomicBoolean();
+        InstallTurns.inTurn(store.shards().get(move.shard()), () -> {
+            // Another of the server's links has had its turn meanwhile.
+            if (move.ownLinks().size() > 1 && fences().read().isPresent()) {
+                return;
+            }
             if (!move.isOld()) {
                 newShardCheck.accept(orders);
             }
             new MoveInstaller(datasetShard, asOrdered(orders), attempt).install(orders);
+            made.set(true);
         });
-        if (!move.isOld()) {
+        if (made.get() && !move.isOld()) {
             new LateKeys(datasetShard).learnOrderOf(peer);
         }
     }
@@ -329,6 +350,10 @@ public record PostgresSide(
 
     @Override
     public boolean build() {
+        return calls.builds.ask(move.layout().id(), this::buildForAll);
+    }
+
+    private boolean buildForAll() {
         SqlTemplate template =
                 datasetShard.names().template().with("layout", move.layout().id());
         try (Session session = datasetShard.server().background()) {

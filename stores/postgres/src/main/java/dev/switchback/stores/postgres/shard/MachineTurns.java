@@ -11,7 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * Making a shard's functions keeps a processor busy for about half a second, and then has its sessions plan anew. Where many
  * of a store's shards share a machine, they take turns at that, or together they would leave none for the application.
  */
-final class MachineTurns {
+public final class MachineTurns {
     private static final int SHARDS_THAT_NEED_NO_TURNS = 8;
     private static final int MOST_WAVES = 16;
     private static final Duration LONGEST_TURN = Duration.ofSeconds(2);
@@ -29,7 +29,7 @@ final class MachineTurns {
         }
     }
 
-    private static String hostOf(String url) {
+    public static String hostOf(String url) {
         return ShardUrl.parse(url).hosts().replaceAll(":\\d+(?=,|$)", "");
     }
 }

@@ -424,17 +424,19 @@ SELECT passed, ${columns}
 FROM (SELECT ?::text[] AS parts) given, ${counted} passed, ${code}.${function}(${arguments}, parts[:passed * ${keyWidth}]) parcel
 
 -- name: look
-SELECT (SELECT to_json(s) FROM (${standing}) s) AS standing,
-       ${code}.fingerprint() AS fingerprint,
+-- Of the server, and of the links that are asked about. Their numbers stay out of the planner's sight, or it would plan at each call.
+SELECT ${code}.fingerprint() AS fingerprint,
        (SELECT shape FROM ${state}.state) IS DISTINCT FROM ${code}.shape() AS shape_changed,
-       (SELECT built FROM ${move}.move), l.round, l.verified_round, l.verdict_fingerprint, l.total_records,
-       r.copied, r.copied_records, r.verified_records,
-       ${misfits} AS misfits, ${differences} AS differences,
+       (SELECT built FROM ${move}.move),
        ARRAY(SELECT DISTINCT who FROM ${move}.writers ORDER BY 1 LIMIT 10) AS writers,
-       ${replicaLag} AS replica_lag_millis
-FROM ${move}.links l,
-     (${totals}) r
-WHERE l.link = ${link}
+       ${replicaLag} AS replica_lag_millis,
+       ARRAY(SELECT to_json(one) FROM unnest((SELECT ?::integer[])) WITH ORDINALITY asked(wanted, n), LATERAL (
+               SELECT (SELECT to_json(s) FROM (${standing}) s) AS standing,
+                      l.round, l.verified_round, l.verdict_fingerprint, l.total_records, r.copied, r.copied_records, r.verified_records,
+                      ${misfits} AS misfits, ${differences} AS differences, ${displaced} AS displaced
+               FROM ${move}.links l, (${totals}) r
+               WHERE l.link = ${link}) one
+             ORDER BY asked.n) AS links
 
 -- name: update_writers
 WITH uncommitted AS (

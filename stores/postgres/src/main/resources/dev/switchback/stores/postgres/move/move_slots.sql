@@ -290,6 +290,21 @@ BEGIN
   PERFORM ${code}.give_up_idle_slots();
 END $switchback$;
 
+-- Those of the links in which that look could find something, by one reading of the slots and then of the prepared ones.
+CREATE FUNCTION ${code}.with_unfinished(_links integer[]) RETURNS SETOF integer LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _slotted integer[] := ARRAY(
+    SELECT ${code}.link_in(entry) FROM generate_series(1, ${code}.in_slot(0)::integer) n, ${code}.in_slot(n) entry
+    WHERE entry <> 0 AND ${code}.status_of(abs(${code}.xid_in(entry))) IN ('in progress', 'aborted'));
+  _prepared text[] := ARRAY(SELECT gid FROM pg_prepared_xact() WHERE starts_with(gid, ${preparedPrefix}));
+BEGIN
+  RETURN QUERY SELECT link FROM unnest(_links) link
+    WHERE link = ANY (_slotted) OR EXISTS (SELECT FROM unnest(_prepared) gid WHERE starts_with(gid, concat(${preparedPrefix}, link, ':')));
+  IF NOT FOUND THEN
+    PERFORM ${code}.give_up_idle_slots();
+  END IF;
+END $switchback$;
+
 -- Whether it is still lost, as it then stays until this transaction ends. One that keeps its locks gives way to this wait.
 CREATE FUNCTION ${code}.lock_lost(_link integer, _run bigint, _xid bigint, _number integer) RETURNS boolean
 LANGUAGE plpgsql AS $switchback$
@@ -395,14 +410,14 @@ END $switchback$;
 
 -- name: look
 -- The function takes its snapshots later than this statement, and so the fences are read by another.
-SELECT run, xid, state, millis, slot, ${runOfServer} FROM ${code}.unfinished(?)
+SELECT run, xid, state, millis, slot, ${runOfServer}, link FROM ${links} link, ${code}.unfinished(link)
 
 -- name: fences
 SELECT admitted_at, ARRAY(SELECT epoch FROM ${code}.valid_fences f WHERE f.link = l.link ORDER BY bucket),
        coalesce(pg_sequence_last_value(to_regclass(${moveName} || '.gaps')), 0), ${listenersDue},
        (SELECT note & 1023 FROM pg_sequence_last_value(to_regclass(${moveName} || '.held_up')) note
-        WHERE note >> 10 > extract(epoch FROM clock_timestamp()) - 10 AND note & 1023 <> l.link)
-FROM ${move}.links l WHERE link = ?
+        WHERE note >> 10 > extract(epoch FROM clock_timestamp()) - 10 AND note & 1023 <> l.link), link
+FROM ${move}.links l WHERE link = ANY ((SELECT ?::integer[])::integer[])
 
 -- name: run_of_server
 concat(extract(epoch FROM pg_postmaster_start_time()), '/', (SELECT token FROM ${code}.running))

@@ -9,6 +9,7 @@ import dev.switchback.stores.postgres.codegen.blueprint.CommitCode;
 import dev.switchback.stores.postgres.jdbc.Errors;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.jdbc.SharedCall;
 import dev.switchback.stores.postgres.shard.DatasetShard;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.sql.ResultSet;
@@ -16,8 +17,12 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** Calls the functions of move_slots.sql. The place of a lost transaction is its slot, and that of a prepared one the server's run. */
 public final class PostgresSeals implements Seals {
@@ -25,14 +30,19 @@ public final class PostgresSeals implements Seals {
     private final int link;
     private final SqlTemplate template;
     private final String look;
+    private final String lookAtMany;
     private final String fences;
+    private final SharedCall<Integer, InFlight> looks;
     private final DirectListeners listeners;
 
-    public PostgresSeals(DatasetShard datasetShard, int link) {
+    public PostgresSeals(DatasetShard datasetShard, int link, SharedCall<Integer, InFlight> looks) {
+        this.looks = looks;
         this.datasetShard = datasetShard;
         this.link = link;
         template = CommitCode.addTo(datasetShard.names().template(), datasetShard.names());
-        look = template.render("move/move_slots#look");
+        look = template.with("links", "unnest(?::integer[])").render("move/move_slots#look");
+        lookAtMany = template.with("links", template.fill("${code}.with_unfinished(?::integer[])"))
+                .render("move/move_slots#look");
         listeners = new DirectListeners(datasetShard.server(), template);
         fences = template.with("listenersDue", listeners.dueSql()).render("move/move_slots#fences");
     }
@@ -46,9 +56,14 @@ public final class PostgresSeals implements Seals {
 
     @Override
     public InFlight look() {
+        return looks.ask(InFlight.class, link, this::lookAt);
+    }
+
+    @Override
+    public List<InFlight> lookAt(List<Integer> asked) {
+        int[] links = asked.stream().mapToInt(Integer::intValue).distinct().toArray();
         try (Session session = session()) {
-            List<Unfinished> transactions =
-                    Errors.unlessUndefined(true, () -> session.query(look, PostgresSeals::unfinished, link), List::of);
+            Map<Integer, List<Unfinished>> transactions = unfinished(session, links);
             if (!transactions.isEmpty()) {
                 datasetShard.server().noteWritesOnTheirWay();
             }
@@ -56,9 +71,31 @@ public final class PostgresSeals implements Seals {
             if (session.isPooled() && session.isTrue(template.fill("SELECT built FROM ${move}.move"))) {
                 datasetShard.server().keepFoothold();
             }
-            return session.query(fences, row -> inFlight(row, transactions), link)
-                    .getFirst();
+            Map<Integer, InFlight> found = session
+                    .query(
+                            fences,
+                            row -> Map.entry(
+                                    row.getInt("link"),
+                                    inFlight(row, transactions.getOrDefault(row.getInt("link"), List.of()))),
+                            (Object) links)
+                    .stream()
+                    .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+            return asked.stream()
+                    .map(each -> Objects.requireNonNull(found.get(each)))
+                    .toList();
         }
+    }
+
+    /** The functions of 0.6 have to be asked about each link, and earlier ones know no seals. */
+    private Map<Integer, List<Unfinished>> unfinished(Session session, int[] links) {
+        Function<String, List<Map.Entry<Integer, Unfinished>>> ask =
+                query -> session.query(query, row -> Map.entry(row.getInt("link"), unfinished(row)), (Object) links);
+        List<Map.Entry<Integer, Unfinished>> found = Errors.unlessUndefined(links.length > 1,
+                        () -> ask.apply(lookAtMany),
+                        () -> Errors.unlessUndefined(true, () -> ask.apply(look), List::of));
+ return found.stream()
+                .collect(Collectors.groupingBy(
+                        Map.Entry::getKey, Collectors.mapping(Map.Entry::getValue, Collectors.toList())));
     }
 
     private static Unfinished unfinished(ResultSet row) throws SQLException {
