@@ -89,6 +89,15 @@ final class RollingUpgrade {
         scenario.operator.use(Operator.Program.THIS_BUILD);
     }
 
+    /** From the window to the window, with no command in between. */
+    void stayingCutOver() {
+        scenario.startAndCutOver();
+        int slices = scenario.status().slicesCutOver();
+        nodes.forEach(this::upgrade);
+        scenario.operator.use(Operator.Program.THIS_BUILD);
+        assertThat(scenario.status().slicesCutOver()).isEqualTo(slices);
+    }
+
     private void crashAndRollBack(int state) {
         scenario.operator.use(state % 2 == 0 ? Operator.Program.THIS_BUILD : Release.LAST::run);
         String server = servers.get(state % servers.size());

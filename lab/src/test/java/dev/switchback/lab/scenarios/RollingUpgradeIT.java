@@ -2,6 +2,8 @@ package dev.switchback.lab.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.fleet.FleetSpec;
+import java.util.Map;
 import dev.switchback.lab.history.Snapshot.Layouts;
 import dev.switchback.lab.job.Operator;
 import java.io.IOException;
@@ -58,6 +60,33 @@ class RollingUpgradeIT {
         @Test
         void inTheWindow() {
             upgradeTablesInTheWindow(this, Side.NEW.server, Side.OLD.server);
+        }
+    }
+
+    @Nested
+    class OfManyLinks extends MoveScenario {
+        private static final int SHARDS = 4;
+
+        @Override
+        boolean beginsAsEarlierRelease() {
+            return true;
+        }
+
+        @Override
+        FleetSpec fleetSpec() {
+            return new FleetSpec(SHARDS, 2, 2, Map.of(Side.NEW.store, 1));
+        }
+
+        @Test
+        void theyStayCutOverAndComeToOneAgent() {
+            startLoad();
+            new RollingUpgrade(this).stayingCutOver();
+
+            await("one agent has every link", () -> cluster.status().agents().stream()
+                    .anyMatch(agent -> agent.shards().size() == SHARDS));
+            load.checkpoint(Layouts.BOTH);
+            finish();
+            expectPromisesKept(Layouts.NEW);
         }
     }
 
