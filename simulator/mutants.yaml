@@ -160,7 +160,7 @@
   test: simulator FoundSchedulesTest#contractEndsThoughARestoredOldStoreCannotTakeAWriteBack
 - name: late-contract
   rule: A readmit is carried out where a late contract step overtook it
-  file: agent/move/LinkWork.java
+  file: agent/move/LinkDuties.java
   text: 'alone && stage(orders) == MigrationOrders.Stage.CONTRACTING;'
   replacement: 'false;'
   test: simulator FoundSchedulesTest#contractEndsThoughItsStepArrivesAfterAReadmitWasOrdered

@@ -359,9 +359,7 @@ final class Shards implements AutoCloseable {
             return false;
         }
         try {
-            ShardOrLink.Sighting seen =
-                    open(dataset, trial.shard()).shardOrLink().look(dataset.orders());
-            return seen.look().isPresent() || seen.waiting() == null;
+            return open(dataset, trial.shard()).shardOrLink().isInReach(dataset.orders());
         } catch (StoreException | ProblemException outOfReach) {
             return false;
         }

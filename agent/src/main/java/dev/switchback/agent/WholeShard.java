@@ -99,8 +99,9 @@ public final class WholeShard implements ShardOrLink {
     }
 
     @Override
-    public void tend(DatasetOrders orders, Optional<Look> latest, Consumer<Optional<Blocker>> waiting)
+    public void tend(DatasetOrders orders, @Nullable Sighting seen, Consumer<Optional<Blocker>> waiting)
             throws InterruptedException {
+        Optional<Look> latest = Optional.ofNullable(seen).flatMap(Sighting::look);
         changing = orders.migration() != null || orders.leftovers() != null;
         misfits.tend(orders, latest);
         if (orders.leftovers() == null

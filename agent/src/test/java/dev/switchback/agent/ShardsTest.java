@@ -49,7 +49,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class ShardsTest {
+public class ShardsTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aLinkThatIsNotYetInstalledIsReachedIfBothOfItsStoresAnswer(boolean newAnswers) {
@@ -114,6 +114,8 @@ class ShardsTest {
 
     private static Side side(boolean answers) {
         SideLook nothing = new SideLook(1, "boot", null, "", null, List.of(), 0, 0, 0, Duration.ZERO, false);
+        Map<String, Function<Object[], Object>> ofShard =
+                new HashMap<>(Map.of("authority", _ -> fake(Authority.class, Map.of())));
         Map<String, Function<Object[], Object>> calls = new HashMap<>(Map.of(
                 "contents",
                 _ -> fake(Contents.class, Map.of()),
@@ -134,15 +136,16 @@ class ShardsTest {
                 "journal",
                 _ -> fake(Journal.class, Map.of()),
                 "shard",
-                _ -> fake(Shard.class, Map.of("authority", _ -> fake(Authority.class, Map.of())))));
+                _ -> fake(Shard.class, ofShard)));
         calls.put("copies", _ -> fake(Copies.class, Map.of("plainRows", _ -> fake(PlainRows.class, Map.of()))));
         if (answers) {
+            ofShard.put("ping", _ -> true);
             calls.put("look", _ -> Optional.of(nothing));
         }
         return fake(Side.class, calls);
     }
 
-    private static DatasetOrders moving() {
+    public static DatasetOrders moving() {
         return moving(new Epoch(2));
     }
 

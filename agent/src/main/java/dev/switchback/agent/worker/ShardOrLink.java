@@ -31,7 +31,21 @@ public interface ShardOrLink extends Sessions {
             boolean released,
             @Nullable String oldBoot,
             @Nullable Blocker waiting,
-            @Nullable Epoch oldEpoch) {
+            @Nullable Epoch oldEpoch,
+            @Nullable Alone alone) {
+
+        /** A link's old store that serves with no mirror. */
+        public record Alone(boolean suspended, boolean outdated) {}
+
+        public Sighting(
+                Epoch ordersEpoch,
+                Optional<Look> look,
+                boolean released,
+                @Nullable String oldBoot,
+                @Nullable Blocker waiting,
+                @Nullable Epoch oldEpoch) {
+            this(ordersEpoch, look, released, oldBoot, waiting, oldEpoch, null);
+        }
 
         public Sighting(
                 Epoch ordersEpoch,
@@ -41,11 +55,28 @@ public interface ShardOrLink extends Sessions {
                 @Nullable Blocker waiting) {
             this(ordersEpoch, look, released, oldBoot, waiting, null);
         }
+
+        public Sighting with(Alone oldStore) {
+            return new Sighting(ordersEpoch, look, released, oldBoot, waiting, oldEpoch, oldStore);
+        }
+
+        /** Whether it calls for {@link ShardOrLink#refit} though it saw no mirror. */
+        public boolean isOutdatedAlone() {
+            return alone != null
+                    && alone.outdated()
+                    && look.map(seen -> seen.facts().mirror()).isEmpty();
+        }
     }
 
     String name();
 
     Sighting look(DatasetOrders orders);
+
+    /** Whether each of its stores answers a look, which may find nothing installed yet. It may fail instead of saying no. */
+    default boolean isInReach(DatasetOrders orders) {
+        Sighting seen = look(orders);
+        return seen.look().isPresent() || seen.waiting() == null;
+    }
 
     /** Whether {@link #apply} could get anywhere. */
     boolean isBehind(Sighting seen, DatasetOrders orders);
@@ -55,17 +86,12 @@ public interface ShardOrLink extends Sessions {
     /** During a migration, does what a look that is {@link Look#outdated} calls for. */
     void refit(DatasetOrders orders, LockAttempt attempt);
 
-    /** Whether the last look called for {@link #refit} though it saw no mirror. */
-    default boolean isOutdatedAlone() {
-        return false;
-    }
-
     Mirror mirror();
 
     Duration probe();
 
     /** Work that goes on beside the steps, a turn at a time. {@code waiting} takes what holds it up. */
-    void tend(DatasetOrders orders, Optional<Look> latest, Consumer<Optional<Blocker>> waiting)
+    void tend(DatasetOrders orders, @Nullable Sighting seen, Consumer<Optional<Blocker>> waiting)
             throws InterruptedException;
 
     /** Until the next turn, unless a look comes first. */

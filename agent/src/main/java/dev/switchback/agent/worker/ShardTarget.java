@@ -327,7 +327,10 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
         }
         Look look = latest().orElse(null);
         MirrorFacts facts = look == null ? null : look.facts().mirror();
-        if ((look != null && facts != null && look.outdated()) || shard.isOutdatedAlone()) {
+        if ((look != null && facts != null && look.outdated())
+                || Optional.ofNullable(sighting)
+                        .filter(Sighting::isOutdatedAlone)
+                        .isPresent()) {
             // Paused or not, because writes may be waiting for it. A round must not begin before it.
             if (migration.stage() != MigrationOrders.Stage.DISCARDING) {
                 worker.patiently(filling, () -> orders.equals(current), attempt -> shard.refit(current, attempt));
@@ -381,7 +384,7 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
 
     @Override
     public void tend() throws InterruptedException {
-        shard.tend(orders, latest(), tending::waitFor);
+        shard.tend(orders, sighting, tending::waitFor);
     }
 
     /** In one database that goes on through a restart. A link must be attached and open first. */

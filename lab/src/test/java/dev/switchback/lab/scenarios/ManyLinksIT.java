@@ -85,8 +85,10 @@ class ManyLinksIT extends MoveScenario {
 
     /** Waits until there is one, since a link whose server has just come back may be with a deputy that saw it first. */
     private String owner() {
-        await("one agent has every link", () -> cluster.status().agents().stream()
-                .anyMatch(agent -> agent.shards().size() == SHARDS));
+        await(
+                "one agent has every link",
+                () -> cluster.status().agents().stream()
+                        .anyMatch(agent -> agent.shards().size() == SHARDS));
         return cluster.agentOf("main-0");
     }
 
@@ -98,7 +100,8 @@ class ManyLinksIT extends MoveScenario {
         long first = Math.ceilDiv(ANN, SHARDS) * SHARDS;
         shards.forEach(shard -> await(
                 "the " + side + " store takes a write of shard " + shard,
-                () -> layoutOf(side).equals(putUntilAcknowledged(first + shard, shard).layout())));
+                () -> layoutOf(side)
+                        .equals(putUntilAcknowledged(first + shard, shard).layout())));
         letWritesThrough();
     }
 

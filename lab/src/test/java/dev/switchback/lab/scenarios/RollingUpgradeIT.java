@@ -3,11 +3,11 @@ package dev.switchback.lab.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.fleet.FleetSpec;
-import java.util.Map;
 import dev.switchback.lab.history.Snapshot.Layouts;
 import dev.switchback.lab.job.Operator;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Nested;
@@ -82,8 +82,10 @@ class RollingUpgradeIT {
             startLoad();
             new RollingUpgrade(this).stayingCutOver();
 
-            await("one agent has every link", () -> cluster.status().agents().stream()
-                    .anyMatch(agent -> agent.shards().size() == SHARDS));
+            await(
+                    "one agent has every link",
+                    () -> cluster.status().agents().stream()
+                            .anyMatch(agent -> agent.shards().size() == SHARDS));
             load.checkpoint(Layouts.BOTH);
             finish();
             expectPromisesKept(Layouts.NEW);

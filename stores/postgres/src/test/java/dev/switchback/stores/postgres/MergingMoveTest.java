@@ -3,17 +3,17 @@ package dev.switchback.stores.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.switchback.stores.postgres.sql.SqlTemplate;
-import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.api.SideLook;
-import java.util.concurrent.CompletableFuture;
-import java.util.ArrayList;
-import java.sql.Statement;
-import java.sql.Connection;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.spec.Placement;
+import dev.switchback.stores.api.SideLook;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -64,7 +64,8 @@ class MergingMoveTest {
 
         List<SideLook> seen = looks.stream().map(CompletableFuture::join).toList();
         assertThat(seen.stream().map(SideLook::number).distinct()).hasSizeLessThan(seen.size() / 2);
-        List<Long> alone = List.of(rig.lookAtNew(0).copiedRecords(), rig.lookAtNew(1).copiedRecords());
+        List<Long> alone =
+                List.of(rig.lookAtNew(0).copiedRecords(), rig.lookAtNew(1).copiedRecords());
         assertThat(alone).doesNotHaveDuplicates();
         for (int i = 0; i < seen.size(); i++) {
             assertThat(seen.get(i).copiedRecords()).isEqualTo(alone.get(i % 2));

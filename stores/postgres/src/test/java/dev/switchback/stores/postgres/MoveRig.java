@@ -2,7 +2,6 @@ package dev.switchback.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.switchback.stores.api.SideLook;
 import dev.switchback.agent.LoneAgent;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
@@ -43,6 +42,7 @@ import dev.switchback.stores.api.Committer;
 import dev.switchback.stores.api.Held;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.Side;
+import dev.switchback.stores.api.SideLook;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.CodeVersion;

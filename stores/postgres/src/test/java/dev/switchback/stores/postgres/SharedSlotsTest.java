@@ -3,7 +3,6 @@ package dev.switchback.stores.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.sql.Connection;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation.Kind;
 import dev.switchback.protocol.spec.Placement;
@@ -13,6 +12,7 @@ import dev.switchback.stores.api.Seals;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -103,13 +103,15 @@ class SharedSlotsTest {
     void oneQuestionFindsWhatEachLinkHasInFlight() throws SQLException {
         cutOver("");
         assertThat(statesOfLinks()).containsExactly(List.of(), List.of());
-        try (HeldSession open = rig.begin("UPDATE people SET n = 1 WHERE id = 1").seal()) {
+        try (HeldSession open =
+                rig.begin("UPDATE people SET n = 1 WHERE id = 1").seal()) {
             assertThat(statesOfLinks()).containsExactly(List.of(), List.of(Seals.State.OPEN));
             open.end(open.land());
         }
         Connection serializable = next.connectOwner();
         serializable.setTransactionIsolation(Connection.TRANSACTION_SERIALIZABLE);
-        try (HeldSession prepared = rig.begin(serializable, "UPDATE people SET n = 2 WHERE id = 1").seal()) {
+        try (HeldSession prepared =
+                rig.begin(serializable, "UPDATE people SET n = 2 WHERE id = 1").seal()) {
             rig.lose("UPDATE people SET n = 1 WHERE id = 2");
             assertThat(statesOfLinks()).containsExactly(List.of(Seals.State.LOST), List.of(Seals.State.PREPARED));
 
@@ -127,7 +129,9 @@ class SharedSlotsTest {
 
     private List<List<Seals.State>> statesOfLinks() {
         return seals(0).lookAt(List.of(1, 0, 1)).subList(1, 3).stream()
-                .map(link -> link.transactions().stream().map(Seals.Unfinished::state).toList())
+                .map(link -> link.transactions().stream()
+                        .map(Seals.Unfinished::state)
+                        .toList())
                 .toList();
     }
 

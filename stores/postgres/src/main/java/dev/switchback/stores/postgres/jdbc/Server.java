@@ -248,6 +248,7 @@ public final class Server implements AutoCloseable {
 
     /** It waits for none of our other work, and is answered by a server that is too busy to log anyone in. */
     public void ping() {
+        requireSslMode(background);
         pings.ping();
     }
 

@@ -90,10 +90,11 @@ public final class PostgresSeals implements Seals {
     private Map<Integer, List<Unfinished>> unfinished(Session session, int[] links) {
         Function<String, List<Map.Entry<Integer, Unfinished>>> ask =
                 query -> session.query(query, row -> Map.entry(row.getInt("link"), unfinished(row)), (Object) links);
-        List<Map.Entry<Integer, Unfinished>> found = Errors.unlessUndefined(links.length > 1,
-                        () -> ask.apply(lookAtMany),
-                        () -> Errors.unlessUndefined(true, () -> ask.apply(look), List::of));
- return found.stream()
+        List<Map.Entry<Integer, Unfinished>> found = Errors.unlessUndefined(
+                links.length > 1,
+                () -> ask.apply(lookAtMany),
+                () -> Errors.unlessUndefined(true, () -> ask.apply(look), List::of));
+        return found.stream()
                 .collect(Collectors.groupingBy(
                         Map.Entry::getKey, Collectors.mapping(Map.Entry::getValue, Collectors.toList())));
     }
