@@ -68,6 +68,8 @@ final class LinkTending {
         untilNextTurn = Lookout.BETWEEN_GLANCES;
         if (duties.contains(Duty.RESOLVE)) {
             ends.resolver().keepRunning();
+        } else {
+            ends.commit().forgetTrouble();
         }
         if (duties.contains(Duty.RECOMPUTE_VIEWS)) {
             refreshes.recomputeIfDue();

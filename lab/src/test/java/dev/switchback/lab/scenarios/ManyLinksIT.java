@@ -59,6 +59,7 @@ class ManyLinksIT extends MoveScenario {
 
     private void cutOverWhileTheOwnerDies() {
         String owner = owner();
+        awaitStatus("no gate refuses cutover", status -> status.blockers().isEmpty());
         SqlSession inTheWay = openTransactionThatCutoverAllows(update(-SHARDS, history(1)));
         run("cutover", "--no-wait");
         awaitHeldUpBy(inTheWay);

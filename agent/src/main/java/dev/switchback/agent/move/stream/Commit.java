@@ -107,6 +107,11 @@ public final class Commit {
                 .map(Failure::why);
     }
 
+    /** Once the old store serves again, no landing comes that could tell. */
+    public void forgetTrouble() {
+        failure = null;
+    }
+
     private void note(Verdict verdict) {
         if (verdict instanceof Verdict.Yes) {
             failure = null;
