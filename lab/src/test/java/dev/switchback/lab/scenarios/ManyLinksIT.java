@@ -21,6 +21,9 @@ class ManyLinksIT extends MoveScenario {
     private static final int SHARDS = 16;
     private static final int DEAD = 5;
 
+    /** Of shard 0, and among those that the load leaves alone. */
+    private static final long FIRST_ID = Math.ceilDiv(ANN, SHARDS) * SHARDS;
+
     @Override
     FleetSpec fleetSpec() {
         return new FleetSpec(SHARDS, 1, 2, Map.of(Side.NEW.store, 1));
@@ -60,7 +63,7 @@ class ManyLinksIT extends MoveScenario {
     private void cutOverWhileTheOwnerDies() {
         String owner = owner();
         awaitStatus("no gate refuses cutover", status -> status.blockers().isEmpty());
-        SqlSession inTheWay = openTransactionThatCutoverAllows(update(-SHARDS, history(1)));
+        SqlSession inTheWay = openTransactionThatCutoverAllows(insert(FIRST_ID + SHARDS, history(1)));
         run("cutover", "--no-wait");
         awaitHeldUpBy(inTheWay);
 
@@ -98,11 +101,10 @@ class ManyLinksIT extends MoveScenario {
     }
 
     private void expectWritesServedBy(Side side, IntStream shards) {
-        long first = Math.ceilDiv(ANN, SHARDS) * SHARDS;
         shards.forEach(shard -> await(
                 "the " + side + " store takes a write of shard " + shard,
                 () -> layoutOf(side)
-                        .equals(putUntilAcknowledged(first + shard, shard).layout())));
+                        .equals(putUntilAcknowledged(FIRST_ID + shard, shard).layout())));
         letWritesThrough();
     }
 
