@@ -11912,6 +11912,22 @@ BEGIN
   RETURN _parcel;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.with_unfinished(_links integer[]) RETURNS SETOF integer
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _slotted integer[] := ARRAY(
+    SELECT "switchbackfn_leave_requests".link_in(entry) FROM generate_series(1, "switchbackfn_leave_requests".in_slot(0)::integer) n, "switchbackfn_leave_requests".in_slot(n) entry
+    WHERE entry <> 0 AND "switchbackfn_leave_requests".status_of(abs("switchbackfn_leave_requests".xid_in(entry))) IN ('in progress', 'aborted'));
+  _prepared text[] := ARRAY(SELECT gid FROM pg_prepared_xact() WHERE starts_with(gid, 'switchback:leave_requests:'));
+BEGIN
+  RETURN QUERY SELECT link FROM unnest(_links) link
+    WHERE link = ANY (_slotted) OR EXISTS (SELECT FROM unnest(_prepared) gid WHERE starts_with(gid, concat('switchback:leave_requests:', link, ':')));
+  IF NOT FOUND THEN
+    PERFORM "switchbackfn_leave_requests".give_up_idle_slots();
+  END IF;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.withdraw(_link integer) RETURNS switchbackfn_leave_requests.parcel
     LANGUAGE sql
     AS $$
