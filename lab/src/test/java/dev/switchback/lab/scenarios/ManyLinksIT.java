@@ -56,8 +56,7 @@ class ManyLinksIT extends MoveScenario {
         assertThat(failuresSince(killed)).allMatch(exchange -> exchange.key() % SHARDS == DEAD);
         assertThat(owner()).isEqualTo(owner);
         cluster.restartWhatIsDown();
-        awaitRestAt(Phase.VERIFIED);
-        expectWritesServedBy(Side.OLD, everyShard());
+        expectEveryLinkBackAndEqual();
     }
 
     private void cutOverWhileTheOwnerDies() {
@@ -83,8 +82,15 @@ class ManyLinksIT extends MoveScenario {
 
         cluster.restartWhatIsDown();
 
-        awaitRestAt(Phase.VERIFIED);
+        expectEveryLinkBackAndEqual();
+    }
+
+    /** A server that has lost a commit in its crash voids the verdict. */
+    private void expectEveryLinkBackAndEqual() {
         expectWritesServedBy(Side.OLD, everyShard());
+        awaitRest();
+        run("verify");
+        awaitRestAt(Phase.VERIFIED);
     }
 
     /** Waits until there is one, since a link whose server has just come back may be with a deputy that saw it first. */
