@@ -14,6 +14,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -57,7 +58,7 @@ class MergingMoveTest {
                         () -> rig.lookAtNew(link),
                         task -> asking.complete(Thread.ofVirtual().start(task))));
                 while (asking.join().getState() == Thread.State.RUNNABLE) {
-                    Thread.yield();
+                    LockSupport.parkNanos(1_000_000);
                 }
             }
         }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -89,7 +90,7 @@ class SharedCallTest {
                 task -> started.complete(Thread.ofPlatform().daemon().start(task)));
         while (!List.of(Thread.State.WAITING, Thread.State.TIMED_WAITING)
                 .contains(started.join().getState())) {
-            Thread.yield();
+            LockSupport.parkNanos(1_000_000);
         }
         return answer;
     }
