@@ -22,7 +22,10 @@ public interface Mirror {
     /** Turns on what would have slowed or failed the copy, such as foreign keys. */
     void attach(DatasetOrders orders, LockAttempt attempt);
 
-    /** Proves the constraints for the copied rows. It blocks no writer, and may run beside verification. */
+    /**
+     * Builds the indexes that waited for the copied rows, and proves the constraints. It blocks no writer, may run beside
+     * verification, and may leave a part for the next call.
+     */
     void build();
 
     /** Starts the orders' round of verification, unless it has started. */

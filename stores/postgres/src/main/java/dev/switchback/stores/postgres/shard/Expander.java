@@ -82,6 +82,7 @@ final class Expander {
                     .blueprint(session, installed, dataset.layout(), List.of())
                     .beside(session, migration.layout(), expansion, keysFirst);
             PlanCheck.require(session, blueprint);
+            new LateIndexes(datasetShard, expansion).holdBack(session, blueprint);
             code.prepare(session, blueprint);
             session.execute(template.with("layout", expansion.layout())
                     .fill("INSERT INTO ${state}.mirror (layout) VALUES (${layout});"));
