@@ -14,7 +14,6 @@ import dev.switchback.stores.postgres.codegen.SpentCode;
 import dev.switchback.stores.postgres.codegen.blueprint.Blueprint;
 import dev.switchback.stores.postgres.codegen.capture.Partitions;
 import dev.switchback.stores.postgres.codegen.capture.TriggerCode;
-import dev.switchback.stores.postgres.codegen.drift.Facts;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Expansion;
 import dev.switchback.stores.postgres.model.Installed;
@@ -104,7 +103,6 @@ final class Expander {
                             + spent.setAside(session));
             // The next rung has every request sent again. By then the sessions have planned the new functions.
             spent.empty(session);
-            Facts.note(session, datasetShard.names());
         });
     }
 }

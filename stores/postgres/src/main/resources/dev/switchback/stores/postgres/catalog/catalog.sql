@@ -85,9 +85,8 @@ SELECT json_build_object(
   'rows', (SELECT coalesce(sum(greatest(reltuples::bigint, pg_stat_get_live_tuples(oid))), 0) FROM pg_class WHERE oid = ANY (tree.members || c.oid) AND relkind <> 'p'))
 FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace,
      LATERAL (SELECT ARRAY(SELECT relid::oid FROM pg_partition_tree(c.oid) WHERE level > 0 ORDER BY level, relid::text COLLATE "C") AS members OFFSET 0) tree
--- The inner SELECT hides how many names there are, or the server would plan each call anew.
 WHERE c.oid = ANY (ARRAY(SELECT coalesce(to_regclass(name), to_regclass(quote_ident(name)))
-                         FROM unnest((SELECT ?::text[])) name))
+                         FROM unnest(current_setting('switchback.table_names')::text[]) name))
 ORDER BY format('%I.%I', n.nspname, c.relname) COLLATE "C"
 
 -- name: hides_rows
