@@ -64,8 +64,12 @@ public final class WorkerLoops implements AutoCloseable {
                 lookNow,
                 () -> blind().isPresent() ? AgentReport.INTERVAL : rest.pause(),
                 () -> looking.watch(ANY_ORDERS, () -> {
-                    boolean asked = askedForLook.getAndSet(false);
-                    rest.look(look, watches);
+                    boolean asked = askedForLook.get();
+                    try {
+                        rest.look(look, watches);
+                    } finally {
+                        askedForLook.compareAndSet(asked, false);
+                    }
                     if (asked) {
                         news.raise();
                     }
@@ -91,10 +95,9 @@ public final class WorkerLoops implements AutoCloseable {
         return rest.isResting();
     }
 
-    /** Looks at their usual pace come soon enough. */
+    /** Looks at their usual pace come soon enough. Controllers ask again with each reply, so only the first since the last answer counts. */
     public void askForLook() {
-        if (isResting() || rest.isSpacedOut()) {
-            askedForLook.set(true);
+        if ((isResting() || rest.isSpacedOut()) && !askedForLook.getAndSet(true)) {
             lookNow.raise();
         }
     }

@@ -36,12 +36,15 @@ public final class EndingKeys {
     /** Those of the old rules that go with what is dropped, and that no new table has an equal of. */
     public static List<UniqueRule> rulesOfSplit(
             Session session, List<UniqueRule> old, List<DropTarget> dropped, Expansion expansion) {
+        List<UniqueRule> going =
+                old.stream().filter(rule -> rule.goesWith(dropped)).toList();
+        if (going.isEmpty()) {
+            return going;
+        }
         List<UniqueRule> ofNew = expansion.recordKeys().entrySet().stream()
                 .flatMap(table -> UniqueRule.of(session, table.getKey(), table.getValue()).stream())
                 .toList();
-        return old.stream()
-                .filter(rule -> rule.goesWith(dropped) && rule.isLackedBy(ofNew))
-                .toList();
+        return going.stream().filter(rule -> rule.isLackedBy(ofNew)).toList();
     }
 
     /** No rule spans two databases, so one without the placement column ends where an old shard is split. */

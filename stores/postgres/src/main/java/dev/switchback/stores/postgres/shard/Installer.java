@@ -156,7 +156,7 @@ public final class Installer {
     }
 
     private void inTurn(Runnable rung) {
-        MachineTurns.inTurn(dataset.store(), datasetShard.index(), rung);
+        MachineTurns.AT_STEPS.run(dataset.store(), datasetShard.index(), rung);
     }
 
     /** The fences come first. A cutover then waits for the names' lock, but nothing else keeps the orders from being done. */

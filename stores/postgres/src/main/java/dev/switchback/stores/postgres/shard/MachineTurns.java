@@ -6,30 +6,49 @@ import dev.switchback.stores.postgres.jdbc.WorkQueue;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
 /**
- * Making a shard's functions keeps a processor busy for about half a second, and then has its sessions plan anew. Where many
- * of a store's shards share a machine, they take turns at that, or together they would leave none for the application.
+ * Orders reach all shards at once. Where many of a store's shards share a machine, they take turns at what keeps a processor busy, or
+ * together they would leave none for the application.
  */
 public final class MachineTurns {
+    /** Making a shard's functions takes about half a second, and then has its sessions plan anew. */
+    static final MachineTurns AT_STEPS = new MachineTurns(16, Duration.ofSeconds(2));
+
+    /** A cutover takes about ten of each shard, at 20 ms. A gate waits 2 s for two of them, and so there are fewer waves. */
+    static final MachineTurns AT_LOOKS = new MachineTurns(8, Duration.ofMillis(100));
+
     private static final int SHARDS_THAT_NEED_NO_TURNS = 8;
-    private static final int MOST_WAVES = 16;
-    private static final Duration LONGEST_TURN = Duration.ofSeconds(2);
-    private static final Map<String, WorkQueue> BY_HOST = new ConcurrentHashMap<>();
 
-    private MachineTurns() {}
+    /** Each look asks for every shard's. */
+    private static final Map<String, String> HOSTS = new ConcurrentHashMap<>();
 
-    static void inTurn(StoreSpec store, int shard, Runnable step) {
+    private final Map<String, WorkQueue> byHost = new ConcurrentHashMap<>();
+    private final int mostWaves;
+    private final Duration longestTurn;
+
+    private MachineTurns(int mostWaves, Duration longestTurn) {
+        this.mostWaves = mostWaves;
+        this.longestTurn = longestTurn;
+    }
+
+    void run(StoreSpec store, int shard, Runnable work) {
+        var _ = get(store, shard, () -> {
+            work.run();
+            return true;
+        });
+    }
+
+    <T> T get(StoreSpec store, int shard, Supplier<T> work) {
         String host = hostOf(store.shards().get(shard));
-        if (store.shards().stream().filter(url -> hostOf(url).equals(host)).count() <= SHARDS_THAT_NEED_NO_TURNS) {
-            step.run();
-        } else {
-            BY_HOST.computeIfAbsent(host, _ -> new WorkQueue(1, MOST_WAVES, LONGEST_TURN))
-                    .inTurn(step);
-        }
+        return store.shards().stream().filter(url -> hostOf(url).equals(host)).count() <= SHARDS_THAT_NEED_NO_TURNS
+                ? work.get()
+                : byHost.computeIfAbsent(host, _ -> new WorkQueue(1, mostWaves, longestTurn))
+                        .inTurn(work);
     }
 
     public static String hostOf(String url) {
-        return ShardUrl.parse(url).hosts().replaceAll(":\\d+(?=,|$)", "");
+        return HOSTS.computeIfAbsent(url, _ -> ShardUrl.parse(url).hosts().replaceAll(":\\d+(?=,|$)", ""));
     }
 }

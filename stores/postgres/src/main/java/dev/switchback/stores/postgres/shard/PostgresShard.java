@@ -58,9 +58,9 @@ public record PostgresShard(
 
     @Override
     public Optional<Look> look(DatasetOrders orders) {
-        return orders.migration() == null
-                ? datasetShard.server().routineLooks().inTurn(() -> lookNow(orders))
-                : lookNow(orders);
+        Supplier<Optional<Look>> look =
+                () -> MachineTurns.AT_LOOKS.get(orders.store(), datasetShard.index(), () -> lookNow(orders));
+        return orders.migration() == null ? datasetShard.server().routineLooks().inTurn(look) : look.get();
     }
 
     private Optional<Look> lookNow(DatasetOrders orders) {
