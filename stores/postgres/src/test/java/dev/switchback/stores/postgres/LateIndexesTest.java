@@ -20,7 +20,8 @@ import org.postgresql.PGConnection;
 import tools.jackson.databind.node.ObjectNode;
 
 class LateIndexesTest {
-    private static final String BY_MONTH = "CREATE INDEX \"By month\" ON public.slips USING btree (month DESC) INCLUDE (gross) WITH (fillfactor='80')";
+    private static final String BY_MONTH =
+            "CREATE INDEX \"By month\" ON public.slips USING btree (month DESC) INCLUDE (gross) WITH (fillfactor='80')";
     private static final String BY_GROSS = "CREATE INDEX by_gross ON public.slips USING btree (gross)";
     private static final String KEY = "CREATE UNIQUE INDEX slips_pkey ON public.slips USING btree (staff_id, month)";
 
@@ -41,7 +42,9 @@ class LateIndexesTest {
 
     private static ObjectNode splitWith(String... statements) {
         ObjectNode to = Fixtures.yaml("cases/json-to-table/plan.yaml").get("to").asObject();
-        return to.put("create", to.get("create").asString() + String.join(";\n", statements).replace("public.", ""));
+        return to.put(
+                "create",
+                to.get("create").asString() + String.join(";\n", statements).replace("public.", ""));
     }
 
     private static Plan split(String... statements) {
@@ -57,8 +60,9 @@ class LateIndexesTest {
     }
 
     private List<String> indexesOf(String table) throws SQLException {
-        return rig.database.texts("SELECT pg_get_indexdef(indexrelid) || CASE WHEN indisvalid THEN '' ELSE ' INVALID' END"
-                + " FROM pg_index WHERE indrelid = '" + table + "'::regclass");
+        return rig.database.texts(
+                "SELECT pg_get_indexdef(indexrelid) || CASE WHEN indisvalid THEN '' ELSE ' INVALID' END"
+                        + " FROM pg_index WHERE indrelid = '" + table + "'::regclass");
     }
 
     @Test
@@ -115,7 +119,8 @@ class LateIndexesTest {
 
     @Test
     void soIsOneThroughWhichTheRecordIsRead() throws SQLException {
-        ObjectNode to = splitWith("ALTER TABLE slips ADD owner bigint", "CREATE INDEX by_owner ON slips (owner)", BY_GROSS);
+        ObjectNode to =
+                splitWith("ALTER TABLE slips ADD owner bigint", "CREATE INDEX by_owner ON slips (owner)", BY_GROSS);
         to.withObject("/tables/slips")
                 .put("rows", to.at("/tables/slips/rows").asString().replace("p.*", "p.*, -r.id AS owner"));
         to.put("record", to.get("record").asString().replace("staff_id = s.id", "owner = -s.id"));
@@ -164,7 +169,8 @@ class LateIndexesTest {
             Database.execute(other, inTheWay);
             int holder = other.unwrap(PGConnection.class).getBackendPID();
             CompletableFuture<Rig> copying = CompletableFuture.supplyAsync(rig::copy, Thread::startVirtualThread);
-            while (!copying.isDone() && rig.database.texts("""
+            while (!copying.isDone()
+                    && rig.database.texts("""
                     SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity
                     WHERE wait_event = 'virtualxid' AND %d = ANY (pg_blocking_pids(pid))""".formatted(holder)).isEmpty()) {
                 Thread.sleep(10);
@@ -195,13 +201,15 @@ class LateIndexesTest {
                 CREATE INDEX by_name ON staff (name); CREATE INDEX by_date ON staff (hired)""", Json.MAPPER.readTree("{\"staff\": [\"id\"]}")).adopt()) {
             twin.database.alterAsSuperuser("UPDATE pg_class SET reltuples = 1e6 WHERE oid = 'staff'::regclass");
             twin.expand(twin.draft("ALTER TABLE staff ALTER id TYPE bigint"));
-            assertThat(twin.database.texts("SELECT indexname FROM pg_indexes WHERE indexdef LIKE '%built after the copy%'"))
+            assertThat(twin.database.texts(
+                            "SELECT indexname FROM pg_indexes WHERE indexdef LIKE '%built after the copy%'"))
                     .containsExactlyInAnyOrder("by_name", "by_date");
 
             twin.database.alter("DROP INDEX by_date");
             twin.amend().copy().verify().cutOver().rollBack().cutOver().contract();
 
-            assertThat(twin.database.texts("SELECT indexdef FROM pg_indexes WHERE tablename = 'staff' AND indexname <> 'staff_pkey'"))
+            assertThat(twin.database.texts(
+                            "SELECT indexdef FROM pg_indexes WHERE tablename = 'staff' AND indexname <> 'staff_pkey'"))
                     .containsExactly("CREATE INDEX by_name ON public.staff USING btree (name)");
         }
     }

@@ -163,7 +163,8 @@ public record Table(
     /** Those that exist, in the order of their names' bytes. */
     public static List<Table> findAll(Session session, Collection<String> names) {
         String query = withColumns().with("hidesRows", HIDES_ROWS).render("catalog/catalog#table");
-        // The server would plan a query with a parameter anew for its first five runs, which takes three times as long as a run.
+        // The server would plan a query with a parameter anew for its first five runs, which takes three times as long
+        // as a run.
         session.require("SELECT set_config('switchback.table_names', ?::text[]::text, true)");
         return session.texts(query, (Object) names.toArray(String[]::new)).stream()
                 .map(json -> Json.read(json, Table.class))

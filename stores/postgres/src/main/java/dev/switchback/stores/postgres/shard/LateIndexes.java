@@ -65,7 +65,8 @@ record LateIndexes(DatasetShard datasetShard, Expansion expansion) {
     private boolean isInAKey(String table, String column) {
         return Objects.requireNonNull(expansion.recordKeys().get(table)).contains(column)
                 || expansion.heldBack().stream()
-                        .anyMatch(key -> key.table().equals(table) && key.columns().contains(column));
+                        .anyMatch(key ->
+                                key.table().equals(table) && key.columns().contains(column));
     }
 
     /** The indexes through which the new layout's query reads one record, as our functions would plan it. */
