@@ -1,6 +1,7 @@
 package dev.switchback.lab.bench;
 
 import dev.switchback.lab.load.Authorities;
+import dev.switchback.lab.machines.TimeTable;
 import picocli.CommandLine;
 
 /** {@code bin/bench}. Progress goes to stderr, and one line of JSON to stdout. */
@@ -28,7 +29,8 @@ import picocli.CommandLine;
             ControlScenario.class,
             WaitsScenario.class,
             Fill.class,
-            Drive.class
+            Drive.class,
+            TimeTable.class
         })
 public final class Bench {
     private static final long BEGAN_NANOS = System.nanoTime();
