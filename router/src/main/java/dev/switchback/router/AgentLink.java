@@ -3,6 +3,7 @@ package dev.switchback.router;
 import dev.switchback.node.Channel;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.search.SearchReply;
+import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientRequest;
@@ -103,6 +104,10 @@ final class AgentLink {
      */
     Future<Outcome> call(
             String path, Object message, Safety safety, Duration timeout, boolean impatient, Budget.Share share) {
+        if (!Context.isOnEventLoopThread()) {
+            // Two calls could get one number on the channel, and a client another's reply.
+            throw new IllegalStateException("a call to " + url + " was made off its event loop");
+        }
         AgentAttempt call = new AgentAttempt(this, safety, timeout, impatient, share);
         if (!(all.format().carries(message) && sentOnChannel(call, message))) {
             open(all.http2(), HttpMethod.POST, path, limits.suspectAfter().multipliedBy(2))
@@ -165,11 +170,10 @@ final class AgentLink {
         if (probe.isComplete() && System.nanoTime() - probedAtNanos >= PROBE_INTERVAL_NANOS) {
             probedAtNanos = System.nanoTime();
             long heardBefore = timesHeard;
-            Future<?> overHttp = open(all.http2(), HttpMethod.GET, "/livez", limits.writeTimeout())
+            Future<?> asked = open(all.http2(), HttpMethod.GET, "/livez", limits.writeTimeout())
                     .compose(request -> request.exceptionHandler(_ -> {}).send().compose(HttpClientResponse::end))
-                    .onSuccess(_ -> heardOverHttp())
-                    .timeout(limits.suspectAfter())
-                    .onFailure(_ -> silentOverHttp = true);
+                    .onSuccess(_ -> heardOverHttp());
+            Future<?> overHttp = OnTheLoop.within(all.vertx(), limits.suspectAfter(), asked).onFailure(_ -> silentOverHttp = true);
             probe = Future.any(overHttp, ping()).transform(_ -> {
                 down = timesHeard == heardBefore;
                 return Future.succeededFuture(!down);
@@ -186,9 +190,9 @@ final class AgentLink {
         }
         if (!pinged.owesPing()) {
             // Both may have died, and only calls by HTTP would then have that connection replaced.
-            var _ = pinged.ping().timeout(limits.writeTimeout()).onFailure(_ -> pinged.doubt());
+            var _ = OnTheLoop.within(all.vertx(), limits.writeTimeout(), pinged.ping()).onFailure(_ -> pinged.doubt());
         }
-        return pinged.ping().timeout(limits.suspectAfter());
+        return OnTheLoop.within(all.vertx(), limits.suspectAfter(), pinged.ping());
     }
 
     /**

@@ -339,8 +339,7 @@ final class Forwarder {
             }
             PortRequest outlast =
                     new PortRequest(call.dataset(), stamped.shard(), List.of(), new PortRequest.Outlast());
-            return ask(call.dataset(), stamped.shard(), PortRequest.PATH, Safety.READ, outlast, share)
-                    .timeout(limits.retryFor());
+            return OnTheLoop.within(vertx, limits.retryFor(), ask(call.dataset(), stamped.shard(), PortRequest.PATH, Safety.READ, outlast, share));
         }
 
         private void followStore(List<Route> inStore) {

@@ -211,6 +211,21 @@ class ChannelTest extends RouterFixture {
     }
 
     @Test
+    void aWriteThatWaitedForAPingGoesOnFromItsOwnEventLoop() throws Exception {
+        start(limits(LONG, SHORT, LONG, LONG));
+        await(() -> putOnTheSameLoop().await() == 201 && !channels.requests.isEmpty());
+        channels.silenceThoseOpen();
+        // So that the ping's time limit is the last to run out, and what waited goes on from there.
+        agent.resetsProbes = true;
+        var _ = putOnTheSameLoop();
+        await(() -> channels.ignored.get() > 0);
+        Thread.sleep(SHORT.dividedBy(4));
+
+        assertThat(putOnTheSameLoop().await()).isEqualTo(201);
+        assertThat(spareAgent.requests).isNotEmpty();
+    }
+
+    @Test
     void aWriteGoesToAnAgentThatIsOnlySlowWithAnother() throws Exception {
         start(patient());
         leaveAWriteUnanswered();

@@ -21,6 +21,8 @@ abstract class FakeServer implements AutoCloseable {
     final AtomicInteger ignored = new AtomicInteger();
     /** Takes requests and answers none, like a paused process. */
     volatile boolean hung;
+
+    volatile boolean resetsProbes;
     /** Answers everything, probes too, this late, like a process on an overloaded machine. */
     volatile long lateMillis;
 
@@ -64,6 +66,8 @@ abstract class FakeServer implements AutoCloseable {
         boolean probe = request.path().equals("/livez");
         if (request.path().equals(Channel.PATH) && admits(request)) {
             upgrades.accept(request);
+        } else if (probe && resetsProbes) {
+            request.response().reset();
         } else if (hung) {
             ignored.addAndGet(probe ? 0 : 1);
         } else if (probe) {
