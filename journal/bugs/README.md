@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been fixed or tried: who found it, how it showed, its cause, the fix and its test. The names in backticks are the testers' checks.
-Those of open bugs are in [known-bugs/](../../known-bugs), and [the known issues](../../README.md#known-issues) also have the bugs that nobody has tried yet.
+[The known issues](../../KNOWN-ISSUES.md) have the open bugs.
 
 A row is the bug's rank among those known in release 06b7e546: L loses data, R gives a wrong reply, S gets past rights, H crashes or hangs,
 M is an untrue manual, and N has no known fix. A bug with no row was found later.
@@ -502,3 +502,4 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 - [A materialized view showed earlier rows after cutover](view-refreshed-beside-misfit.md)
 - [Wide prepared statements filled the router](wide-statements-filled-the-router.md)
 - [Ordinary changes in the window barred the rollback of a swapped name](window-changes-barred-a-rollback.md)
+- [A client could get another's reply](replies-crossed-on-a-channel.md)

@@ -14,7 +14,7 @@ A call to an agent that has gone quiet waits for a ping. The ping was a plain `P
 So when a ping timed out, every waiting call went on from that thread, while the event loop sent others to the same spare agent. `AgentChannel` numbers its calls with no lock.
 Two calls could get one number: the later took the earlier's place in the map, and the first reply. The other timed out, and if it was a read it was sent again, which is why only one client saw anything.
 
-It needs a hung agent, and a thread that loses its processor between two lines. Releases 0.5 and 0.6 have the same code. A read could get another record in the same way, and a write another's acknowledgement.
+It needs a hung agent, and a thread that loses its processor between two lines. Releases 0.3 to 0.6 have the same code. A read could get another record in the same way, and a write another's acknowledgement.
 
 With 200 µs of sleep between those lines, a flood of writes across a hung agent got crossed replies in 3 runs of 5. After the fix it got none in 5. With no sleep it got none before the fix either, so that test is not kept.
 

@@ -173,7 +173,8 @@ final class AgentLink {
             Future<?> asked = open(all.http2(), HttpMethod.GET, "/livez", limits.writeTimeout())
                     .compose(request -> request.exceptionHandler(_ -> {}).send().compose(HttpClientResponse::end))
                     .onSuccess(_ -> heardOverHttp());
-            Future<?> overHttp = OnTheLoop.within(all.vertx(), limits.suspectAfter(), asked).onFailure(_ -> silentOverHttp = true);
+            Future<?> overHttp =
+                    OnTheLoop.within(all.vertx(), limits.suspectAfter(), asked).onFailure(_ -> silentOverHttp = true);
             probe = Future.any(overHttp, ping()).transform(_ -> {
                 down = timesHeard == heardBefore;
                 return Future.succeededFuture(!down);
@@ -190,7 +191,8 @@ final class AgentLink {
         }
         if (!pinged.owesPing()) {
             // Both may have died, and only calls by HTTP would then have that connection replaced.
-            var _ = OnTheLoop.within(all.vertx(), limits.writeTimeout(), pinged.ping()).onFailure(_ -> pinged.doubt());
+            var _ = OnTheLoop.within(all.vertx(), limits.writeTimeout(), pinged.ping())
+                    .onFailure(_ -> pinged.doubt());
         }
         return OnTheLoop.within(all.vertx(), limits.suspectAfter(), pinged.ping());
     }

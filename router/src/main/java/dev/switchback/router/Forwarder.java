@@ -339,7 +339,10 @@ final class Forwarder {
             }
             PortRequest outlast =
                     new PortRequest(call.dataset(), stamped.shard(), List.of(), new PortRequest.Outlast());
-            return OnTheLoop.within(vertx, limits.retryFor(), ask(call.dataset(), stamped.shard(), PortRequest.PATH, Safety.READ, outlast, share));
+            return OnTheLoop.within(
+                    vertx,
+                    limits.retryFor(),
+                    ask(call.dataset(), stamped.shard(), PortRequest.PATH, Safety.READ, outlast, share));
         }
 
         private void followStore(List<Route> inStore) {

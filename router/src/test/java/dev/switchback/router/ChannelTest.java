@@ -58,11 +58,15 @@ class ChannelTest extends RouterFixture {
     }
 
     /** The agent claims all of each earlier call's time, so that a slow machine does not pass for a long way. */
-    private void leaveAWriteUnanswered() throws InterruptedException {
+    private void answerAWriteFromNearby() {
         channels.script.add(asked -> asked.channel()
                 .send(new Frame(
                         asked.frame().call(), 200, Integer.MAX_VALUE, Packed.bytes(FakeAgent.echo(asked.request())))));
         await(() -> putOnTheSameLoop().await() == 201 && channels.script.isEmpty());
+    }
+
+    private void leaveAWriteUnanswered() throws InterruptedException {
+        answerAWriteFromNearby();
         channels.script.add(_ -> {});
         var _ = putOnTheSameLoop();
         await(channels.script::isEmpty);
@@ -213,7 +217,7 @@ class ChannelTest extends RouterFixture {
     @Test
     void aWriteThatWaitedForAPingGoesOnFromItsOwnEventLoop() throws Exception {
         start(limits(LONG, SHORT, LONG, LONG));
-        await(() -> putOnTheSameLoop().await() == 201 && !channels.requests.isEmpty());
+        answerAWriteFromNearby();
         channels.silenceThoseOpen();
         // So that the ping's time limit is the last to run out, and what waited goes on from there.
         agent.resetsProbes = true;

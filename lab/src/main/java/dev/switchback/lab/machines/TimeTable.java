@@ -77,9 +77,24 @@ public final class TimeTable implements Callable<Integer> {
     }
 
     private static void printSteps(List<Step> steps, ShardPhases shards, Latencies requests) {
-        head("Seconds from the command", "Half of the shards", "90%", "The last", "It returned", "Write p50, ms", "p99", "Longest", "Failed");
+        head(
+                "Seconds from the command",
+                "Half of the shards",
+                "90%",
+                "The last",
+                "It returned",
+                "Write p50, ms",
+                "p99",
+                "Longest",
+                "Failed");
         long began = steps.getFirst().span().from();
-        row("Before `start`", "", "", "", "", figures(requests.in(new Span(began - MILLIS_BEFORE_START, began - 1000))));
+        row(
+                "Before `start`",
+                "",
+                "",
+                "",
+                "",
+                figures(requests.in(new Span(began - MILLIS_BEFORE_START, began - 1000))));
         for (Step step : steps) {
             String returned = "%.1f%s".formatted(step.span().seconds(), step.succeeded() ? "" : ", **failed**");
             Map<String, Predicate<Seen>> ends = endsOf(step.name());
@@ -110,7 +125,8 @@ public final class TimeTable implements Callable<Integer> {
                 ends.put("start: copied", seen -> !Set.of("expand", "backfill").contains(seen.phase()));
                 ends.put("start: verified", VERIFIED);
             }
-            case "cutover", "second cutover" -> ends.put(step, seen -> seen.servedBy().equals("new"));
+            case "cutover", "second cutover" ->
+                ends.put(step, seen -> seen.servedBy().equals("new"));
             case "rollback" -> ends.put(step, seen -> seen.servedBy().equals("old"));
             default -> {}
         }
@@ -118,7 +134,16 @@ public final class TimeTable implements Callable<Integer> {
     }
 
     private void printUse(Span bulk, ShardPhases shards) {
-        head("Until 90% were verified", "Computing", "in PostgreSQL", "in Java", "On disk", "Taken by the host", "Idle", "A task queued", "MB/s sent");
+        head(
+                "Until 90% were verified",
+                "Computing",
+                "in PostgreSQL",
+                "in Java",
+                "On disk",
+                "Taken by the host",
+                "Idle",
+                "A task queued",
+                "MB/s sent");
         for (String role : List.of("shard", "leave", "routers", "controller", "load")) {
             List<Use> uses = withRole(role).stream().map(each -> each.use(bulk)).toList();
             row(
@@ -132,10 +157,13 @@ public final class TimeTable implements Callable<Integer> {
                     percent(mean(uses, Use::queued)),
                     "%.1f".formatted(mean(uses, Use::megabytesSent)));
         }
-        System.out.printf("%n- The shards' time, by their status: %s.%n", largest(shards.shares(bulk, _ -> true), 100, "%.0f%% %s"));
+        System.out.printf(
+                "%n- The shards' time, by their status: %s.%n",
+                largest(shards.shares(bulk, _ -> true), 100, "%.0f%% %s"));
         for (String role : List.of("shard", "leave")) {
             Map<String, Double> sessions = new HashMap<>();
-            withRole(role).forEach(each -> each.sessions(bulk).forEach((doing, n) -> sessions.merge(doing, n, Double::sum)));
+            withRole(role)
+                    .forEach(each -> each.sessions(bulk).forEach((doing, n) -> sessions.merge(doing, n, Double::sum)));
             System.out.printf(
                     "- A %s server's sessions, on average: %s.%n",
                     role, largest(sessions, 1.0 / withRole(role).size(), "%.2f %s"));
@@ -149,7 +177,8 @@ public final class TimeTable implements Callable<Integer> {
                 .forEach(finish -> {
                     Span span = new Span(began, finish.moment());
                     Use use = withRole("shard").get(finish.shard()).use(span);
-                    Latencies own = requests.ofShards(shard -> shard == finish.shard()).in(span);
+                    Latencies own =
+                            requests.ofShards(shard -> shard == finish.shard()).in(span);
                     row(
                             finish.shard() + (finish.equals(at(verified, 0.5)) ? ", the median" : ""),
                             seconds(began, finish),
@@ -170,7 +199,9 @@ public final class TimeTable implements Callable<Integer> {
     }
 
     private static String seconds(long since, Finish finish) {
-        return finish.moment() == Long.MAX_VALUE ? "Never" : "%.1f".formatted(new Span(since, finish.moment()).seconds());
+        return finish.moment() == Long.MAX_VALUE
+                ? "Never"
+                : "%.1f".formatted(new Span(since, finish.moment()).seconds());
     }
 
     private static String figures(Latencies requests) {
