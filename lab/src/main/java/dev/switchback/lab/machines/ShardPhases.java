@@ -10,7 +10,11 @@ import java.util.stream.Collectors;
 record ShardPhases(Map<Integer, List<Seen>> byShard) {
 
     /** @param reason why its work was slow or held up, with each number as N; empty if it was not */
-    record Seen(long moment, int shard, String phase, String servedBy, String reason) {}
+    record Seen(long moment, int shard, String phase, String servedBy, String reason) {
+        boolean isVerified() {
+            return phase.equals("verified");
+        }
+    }
 
     /** When a shard was first seen to have finished. One that never did has {@link Long#MAX_VALUE}. */
     record Finish(int shard, long moment) {}

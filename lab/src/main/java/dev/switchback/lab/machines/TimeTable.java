@@ -24,7 +24,6 @@ import picocli.CommandLine;
 public final class TimeTable implements Callable<Integer> {
     private static final long MILLIS_BEFORE_START = 30_000;
     private static final int MOST_SHOWN = 5;
-    private static final Predicate<Seen> VERIFIED = seen -> seen.phase().equals("verified");
 
     @CommandLine.Parameters(paramLabel = "DIR", description = "Holds each machine's folder of logs.")
     private Path logs;
@@ -68,7 +67,7 @@ public final class TimeTable implements Callable<Integer> {
                         new Step(row[1], new Span(Long.parseLong(row[2]), Long.parseLong(row[3])), row[4].equals("0")))
                 .toList();
         long began = steps.getFirst().span().from();
-        List<Finish> verified = shards.finishes(began, VERIFIED);
+        List<Finish> verified = shards.finishes(began, Seen::isVerified);
         Span bulk = new Span(began, at(verified, 0.9).moment());
         System.out.printf("%n### %s%n", migration);
         printSteps(steps, shards, requests);
@@ -108,7 +107,7 @@ public final class TimeTable implements Callable<Integer> {
                         seconds(step.span().from(), at(finishes, 0.9)),
                         seconds(step.span().from(), finishes.getLast()),
                         isLast ? returned : "",
-                        isLast ? figures(requests.in(step.span())) : "| | |");
+                        isLast ? figures(requests.in(step.span())) : " |  |  | ");
             }
             if (ends.isEmpty()) {
                 row(step.name(), "", "", "", returned, figures(requests.in(step.span())));
@@ -123,7 +122,7 @@ public final class TimeTable implements Callable<Integer> {
             case "start" -> {
                 ends.put("start: expanded", seen -> !seen.phase().equals("expand"));
                 ends.put("start: copied", seen -> !Set.of("expand", "backfill").contains(seen.phase()));
-                ends.put("start: verified", VERIFIED);
+                ends.put("start: verified", Seen::isVerified);
             }
             case "cutover", "second cutover" ->
                 ends.put(step, seen -> seen.servedBy().equals("new"));
