@@ -11,6 +11,8 @@ import dev.switchback.agent.throttle.Governor;
 import dev.switchback.agent.throttle.Hops;
 import dev.switchback.agent.throttle.WriteLatency;
 import dev.switchback.agent.traffic.Admission;
+import dev.switchback.agent.traffic.LateReads;
+import dev.switchback.agent.traffic.Tick;
 import dev.switchback.agent.traffic.Serving;
 import dev.switchback.agent.traffic.Traffic;
 import dev.switchback.agent.worker.LookBudget;
@@ -108,6 +110,8 @@ final class Shards implements AutoCloseable {
     private final ExecutorService threads = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("lane-", 0).daemon().factory());
     private final Admission admission = new Admission();
+    private final Tick tick = new Tick();
+    private final LateReads lateReads = new LateReads();
     private final Hops hops = new Hops();
     private final Governor governor = new Governor();
     private final Signal newOrders = new Signal();
@@ -404,6 +408,8 @@ final class Shards implements AutoCloseable {
         return held.opened().computeIfAbsent(shard, index -> {
             Traffic.Shared shared = new Traffic.Shared(
                     threads,
+                    tick,
+                    lateReads,
                     admission.ofShard(dataset.name(), index),
                     metrics.counter("switchback.agent.stale.rejections", "dataset", dataset.name()),
                     new WriteLatency(hops, governor),

@@ -5,7 +5,7 @@ import java.time.Duration;
 /**
  * How long requests wait for each other before they go to the store as a group. A call costs the store and both nodes
  * far more than a record in it. A lone client never waits, and clients that each await their reply wait only until all
- * of them are back. Its owner guards it.
+ * of them are back. That gives way to the {@link Tick}, while there is one. Its owner guards it.
  */
 final class Gathering {
     /** The longest from one group's start to the next, while the store is idle and a request waits. */
@@ -13,7 +13,11 @@ final class Gathering {
 
     private static final int ENOUGH_FOR_A_GROUP = 12;
 
+    /** The call is then a small part of what a request costs. */
+    private static final int ENOUGH_BEFORE_THE_TICK = 64;
+
     private final long headStartNanos;
+    private final Tick tick;
     private int groupsInStore;
     private long lastBeganNanos;
 
@@ -21,7 +25,8 @@ final class Gathering {
     private int company = 1;
 
     /** @param headStart how long a running group has the store to itself, unless many are waiting */
-    Gathering(Duration headStart) {
+    Gathering(Duration headStart, Tick tick) {
+        this.tick = tick;
         this.headStartNanos = headStart.toNanos();
     }
 
@@ -39,16 +44,25 @@ final class Gathering {
         company = Math.min(requests + waiting, ENOUGH_FOR_A_GROUP);
     }
 
+    /** Whether groups are in the store, and none has begun for so long. */
+    boolean hasStoodFor(Duration time, long nowNanos) {
+        return groupsInStore > 0 && nowNanos - lastBeganNanos >= time.toNanos();
+    }
+
     boolean isEnough(int waiting) {
+        if (tick.nanos() > 0) {
+            return waiting >= ENOUGH_BEFORE_THE_TICK;
+        }
         return waiting >= (groupsInStore > 0 ? ENOUGH_FOR_A_GROUP : company);
     }
 
     /** How much longer a free lane should wait. With nobody waiting, it stays only if others are likely to come. */
     long nanosLeft(int waiting, long nowNanos) {
-        if (isEnough(waiting) || (waiting == 0 && (groupsInStore > 0 || company == 1))) {
+        long tickNanos = tick.nanos();
+        if (isEnough(waiting) || (waiting == 0 && (groupsInStore > 0 || company == 1 || tickNanos > 0))) {
             return 0;
         }
         long longest = groupsInStore > 0 ? headStartNanos : Math.min(headStartNanos, USUAL.toNanos());
-        return Math.max(0, lastBeganNanos + longest - nowNanos);
+        return Math.max(0, lastBeganNanos + Math.max(longest, tickNanos) - nowNanos);
     }
 }

@@ -43,12 +43,14 @@ public final class Lanes {
     private final IntSupplier width;
     private final BooleanSupplier folds;
     private final int mostSharedGroups;
+    private final Tick tick;
     private final Gathering gathering;
     private final Executor threads;
     private final Consumer<List<Pending>> run;
     private final Deque<Pending> queue = new ArrayDeque<>();
     private final RecordLines records = new RecordLines(System.nanoTime());
     private int running;
+    private int gatherers;
     private final Set<List<Pending>> sharedGroups = Collections.newSetFromMap(new IdentityHashMap<>());
     private long singlyUntilNanos = System.nanoTime();
 
@@ -58,7 +60,7 @@ public final class Lanes {
             Duration headStart,
             Executor threads,
             Consumer<List<Pending>> run) {
-        this(width, () -> false, mostSharedGroups, headStart, threads, run);
+        this(width, () -> false, mostSharedGroups, headStart, Tick.NONE, threads, run);
     }
 
     /**
@@ -72,12 +74,14 @@ public final class Lanes {
             BooleanSupplier folds,
             int mostSharedGroups,
             Duration headStart,
+            Tick tick,
             Executor threads,
             Consumer<List<Pending>> run) {
+        this.tick = tick;
         this.width = width;
         this.folds = folds;
         this.mostSharedGroups = mostSharedGroups;
-        this.gathering = new Gathering(headStart);
+        this.gathering = new Gathering(headStart, tick);
         this.threads = threads;
         this.run = run;
     }
@@ -106,8 +110,17 @@ public final class Lanes {
         singlyUntilNanos = System.nanoTime() + time.toNanos();
     }
 
+    /** Whether a request that came now would soon share a call. */
+    synchronized boolean isFlowing() {
+        return !goesSingly() && !gathering.hasStoodFor(LateReads.PATIENCE, System.nanoTime());
+    }
+
     private boolean goesAlone(Pending pending) {
-        return pending.isBatch() || System.nanoTime() - singlyUntilNanos < 0;
+        return pending.isBatch() || goesSingly();
+    }
+
+    private boolean goesSingly() {
+        return System.nanoTime() - singlyUntilNanos < 0;
     }
 
     /** Answers the requests that have waited too long, as they do while the store hangs. */
@@ -136,7 +149,9 @@ public final class Lanes {
     private void openLane() {
         if (running == gathering.groupsInStore() && running < width.getAsInt()) {
             threads.execute(this::drain);
-            running++;
+            if (running++ == 0) {
+                tick.noteBusy(true);
+            }
         }
     }
 
@@ -173,10 +188,16 @@ public final class Lanes {
 
     /** The next group. With none, the lane has closed. */
     private synchronized List<Pending> take() {
-        gather();
-        List<Pending> group = queue.isEmpty() ? List.of() : nextGroup();
+        // The lane that is waiting for the tick takes them all.
+        boolean isSpare = gatherers > 0 && tick.nanos() > 0;
+        if (!isSpare) {
+            gather();
+        }
+        List<Pending> group = isSpare || queue.isEmpty() ? List.of() : nextGroup();
         if (group.isEmpty()) {
-            running--;
+            if (--running == 0) {
+                tick.noteBusy(false);
+            }
             return group;
         }
         if (group.size() == queue.size()) {
@@ -223,11 +244,14 @@ public final class Lanes {
             if (left == 0) {
                 return;
             }
+            gatherers++;
             try {
                 TimeUnit.NANOSECONDS.timedWait(this, left);
             } catch (InterruptedException stopping) {
                 Thread.currentThread().interrupt();
                 return;
+            } finally {
+                gatherers--;
             }
         }
     }

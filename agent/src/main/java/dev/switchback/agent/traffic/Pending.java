@@ -13,7 +13,8 @@ import java.util.concurrent.CompletableFuture;
  * A request that waits for its turn.
  *
  * @param keys the records that it writes; none for a read
- * @param released completes when later writes to those records may be sent, which is at the reply if not sooner
+ * @param released completes when later writes to those records may be sent, which is at the reply if not sooner. A read
+ *     is released once no group of writes need take it along.
  */
 public record Pending(
         List<Operation> operations,
@@ -60,7 +61,8 @@ public record Pending(
         release();
     }
 
-    void release() {
-        released.complete(new Done());
+    /** False if it had been released already. */
+    boolean release() {
+        return released.complete(new Done());
     }
 }

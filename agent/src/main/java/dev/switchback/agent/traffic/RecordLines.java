@@ -90,12 +90,13 @@ final class RecordLines {
     }
 
     void hold(List<Pending> group, long nowNanos) {
-        boolean ofOneRecord = group.stream()
-                .allMatch(write -> write.keys().equals(group.getFirst().keys()));
-        for (Pending write : group) {
+        List<Pending> writes = group.stream().filter(Pending::isWrite).toList();
+        boolean ofOneRecord = writes.stream()
+                .allMatch(write -> write.keys().equals(writes.getFirst().keys()));
+        for (Pending write : writes) {
             change(write, line -> {
                 line.holders++;
-                line.holdersAlone = ofOneRecord ? group.size() : 0;
+                line.holdersAlone = ofOneRecord ? writes.size() : 0;
                 line.heldSinceNanos = nowNanos;
             });
             leave(write);
@@ -103,7 +104,7 @@ final class RecordLines {
     }
 
     void release(Pending write, long nowNanos) {
-        if (write.arrivedNanos() - servedUpToNanos > 0) {
+        if (write.isWrite() && write.arrivedNanos() - servedUpToNanos > 0) {
             servedUpToNanos = write.arrivedNanos();
         }
         change(write, line -> {

@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
@@ -63,6 +64,7 @@ public final class Traffic {
     private final int shard;
     private final Admission admission;
     private final Counter staleRejections;
+    private final LateReads lateReads;
     private final Lanes writes;
     private final Lanes reads;
     private final Semaphore waitingApart = new Semaphore(4, true);
@@ -77,6 +79,8 @@ public final class Traffic {
     /** What it has from its agent, and shares with the other end of a link. */
     public record Shared(
             Executor threads,
+            Tick tick,
+            LateReads lateReads,
             Admission admission,
             Counter staleRejections,
             WriteLatency latency,
@@ -105,13 +109,11 @@ public final class Traffic {
         this.shadowReads = shared.shadowReads();
         Duration headStart = slicing.target() == null ? Gathering.USUAL : HEAD_START_IN_A_MOVE;
         int groups = Math.ceilDiv(GROUPS_IN_A_SERVER, linksOfServer);
+        this.lateReads = shared.lateReads();
+        // In a move a write waits for the other store anyway.
+        Tick tick = slicing.target() == null ? shared.tick() : Tick.NONE;
         this.writes = new Lanes(
-                () -> WRITE_LANES + furtherLanes.getAsInt(),
-                authority::foldsWrites,
-                groups,
-                headStart,
-                shared.threads(),
-                this::write);
+                () -> WRITE_LANES + furtherLanes.getAsInt(), authority::foldsWrites, groups, headStart, tick, shared.threads(), this::write);
         this.reads = new Lanes(() -> READ_LANES, groups, headStart, shared.threads(), this::read);
     }
 
@@ -135,7 +137,14 @@ public final class Traffic {
             return CompletableFuture.completedFuture(refusal.get());
         }
         return admission.admit(pending.bytes(), () -> {
-            (read ? reads : writes).submit(pending);
+            if (!read) {
+                writes.submit(pending);
+            } else if (mayGoAlong(operations.getFirst())) {
+                writes.submit(pending);
+                lateReads.watch(pending, this::sendApart);
+            } else {
+                reads.submit(pending);
+            }
             return pending.reply();
         });
     }
@@ -198,8 +207,33 @@ public final class Traffic {
         }
     }
 
+    /** A read that goes along with the writes costs no call of its own. */
+    private boolean mayGoAlong(Operation get) {
+        return slicing.target() == null
+                && get.ifMatch() == null
+                && get.ifNoneMatch() == null
+                && !areReadsLarge()
+                && authority.takesReadsAlong()
+                && writes.isFlowing();
+    }
+
+    private boolean areReadsLarge() {
+        return System.nanoTime() - readApartUntilNanos < 0;
+    }
+
+    /** For a read that was to go along with writes, unless it has had its reply, or is on its way by itself. */
+    private void sendApart(Pending read) {
+        try {
+            if (read.release()) {
+                reads.submit(read);
+            }
+        } catch (RejectedExecutionException stopping) {
+            read.answer(DataReply.failed(503, "shard_busy", "the agent is stopping"));
+        }
+    }
+
     private void read(List<Pending> group) {
-        if (group.size() > 1 && System.nanoTime() - readApartUntilNanos < 0) {
+        if (group.size() > 1 && areReadsLarge()) {
             group.forEach(this::readApart);
             return;
         }
@@ -218,9 +252,25 @@ public final class Traffic {
         }
     }
 
-    private void write(List<Pending> group) {
+    private void write(List<Pending> requests) {
+        List<Pending> group = new ArrayList<>(requests.size());
+        List<Pending> along = new ArrayList<>();
+        for (Pending pending : requests) {
+            if (pending.isWrite()) {
+                group.add(pending);
+            } else if (!pending.released().isDone()) {
+                along.add(pending);
+            }
+        }
+        if (group.isEmpty()) {
+            along.removeIf(read -> !read.release());
+            if (!along.isEmpty()) {
+                read(along);
+            }
+            return;
+        }
         // A record's writes stay together, or they would wait for each other's locks, and each pay for a commit.
-        List<Pending> left = tryToWrite(group, GROUP_ROW_WAIT);
+        List<Pending> left = tryToWrite(group, along, GROUP_ROW_WAIT);
         left.stream()
                 .collect(Collectors.groupingBy(Pending::keys, LinkedHashMap::new, Collectors.toList()))
                 .values()
@@ -228,9 +278,9 @@ public final class Traffic {
     }
 
     /** Answers what it can, and gives the writes that met a lock, which have not been applied. */
-    private List<Pending> tryToWrite(List<Pending> group, Duration rowWait) {
+    private List<Pending> tryToWrite(List<Pending> group, List<Pending> along, Duration rowWait) {
         try {
-            List<CompletableFuture<DataReply>> replies = send(group, rowWait);
+            List<CompletableFuture<DataReply>> replies = send(group, along, rowWait);
             refusedWrites = null;
             // A wait for a locked record says nothing of how much background work the shard can bear.
             if (rowWait.equals(GROUP_ROW_WAIT)) {
@@ -267,7 +317,7 @@ public final class Traffic {
         for (int from = 0; from < group.size(); from += partSize) {
             List<Pending> part = inTime(group.subList(from, Math.min(from + partSize, group.size())));
             if (!part.isEmpty()) {
-                left.addAll(tryToWrite(part, rowWait));
+                left.addAll(tryToWrite(part, List.of(), rowWait));
             }
         }
         return left;
@@ -291,7 +341,7 @@ public final class Traffic {
         inTurn(
                 waitingApart,
                 ofOneRecord,
-                left -> tryToWrite(left, first.getAndSet(false) ? Duration.ofMillis(5) : LONE_ROW_WAIT));
+                left -> tryToWrite(left, List.of(), first.getAndSet(false) ? Duration.ofMillis(5) : LONE_ROW_WAIT));
     }
 
     private CompletableFuture<DataReply> failed(Pending write, StoreException e) {
@@ -346,14 +396,36 @@ public final class Traffic {
         return left;
     }
 
-    private List<CompletableFuture<DataReply>> send(List<Pending> group, Duration rowWait) {
-        List<CompletableFuture<DataReply>> replies = confirmer.confirm(
-                group,
-                group.getFirst().isBatch()
-                        ? authority.writeAtomically(group.getFirst().operations(), rowWait)
-                        : authority.write(operationsOf(group), rowWait));
+    private List<CompletableFuture<DataReply>> send(List<Pending> group, List<Pending> along, Duration rowWait) {
+        Answers answers = group.getFirst().isBatch()
+                ? authority.writeAtomically(group.getFirst().operations(), rowWait)
+                : serve(group, along, rowWait).orElseGet(() -> authority.write(operationsOf(group), rowWait));
+        List<CompletableFuture<DataReply>> replies = confirmer.confirm(group, answers);
         group.forEach(Pending::release);
         return replies;
+    }
+
+    /** Answers the reads, or sends them apart. Empty if the writes have not been applied, and should go by themselves. */
+    private Optional<Answers> serve(List<Pending> group, List<Pending> along, Duration rowWait) {
+        if (along.isEmpty()) {
+            return Optional.empty();
+        }
+        try {
+            Optional<Answers> served = authority.serve(operationsOf(group), operationsOf(along), rowWait);
+            served.ifPresent(all -> {
+                answer(along, confirmer.confirm(along, all.part(group.size(), group.size() + along.size())));
+                along.forEach(Pending::release);
+            });
+            return served.map(all -> all.part(0, group.size()));
+        } catch (StoreException e) {
+            return switch (e.kind()) {
+                // A read may be at fault.
+                case REJECTED, FAILED, NOT_READY -> Optional.empty();
+                case LOST, UNREACHABLE, CONTENDED -> throw e;
+            };
+        } finally {
+            along.forEach(this::sendApart);
+        }
     }
 
     private void answer(List<Pending> group, List<CompletableFuture<DataReply>> replies) {

@@ -3,13 +3,16 @@ package dev.switchback.agent.traffic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class GatheringTest {
     private static final long HEAD_START = Duration.ofMillis(3).toNanos();
     private static final long USUAL = Gathering.USUAL.toNanos();
 
-    private final Gathering gathering = new Gathering(Duration.ofNanos(HEAD_START));
+    private final Tick tick = new Tick();
+    private final Gathering gathering = new Gathering(Duration.ofNanos(HEAD_START), tick);
 
     @Test
     void aLoneClientNeverWaitsAndKeepsNoLaneWaiting() {
@@ -39,6 +42,21 @@ class GatheringTest {
         gathering.began(USUAL);
         gathering.ended(1, 0);
         assertThat(gathering.nanosLeft(1, USUAL + 1)).isZero();
+    }
+
+    @Test
+    void theMoreShardsAreBusyTheFurtherApartGroupsStart() {
+        gathering.began(0);
+        gathering.ended(1, 0);
+        List<Long> waits = new ArrayList<>();
+        for (int busy = 1; busy <= 8; busy++) {
+            tick.noteBusy(true);
+            waits.add(gathering.nanosLeft(1, 0) / 100_000);
+        }
+
+        assertThat(waits).containsExactly(0L, 0L, 36L, 48L, 60L, 72L, 80L, 80L);
+        assertThat(gathering.nanosLeft(64, 0)).as("a large group").isZero();
+        assertThat(gathering.nanosLeft(1, 8_000_000)).as("on an idle shard").isZero();
     }
 
     @Test

@@ -19,6 +19,11 @@ public record Answers(List<DataReply> replies, @Nullable Mirrored mirrored, Map<
         this(replies, mirrored, Map.of());
     }
 
+    /** Some of the replies of a call that is not {@link #mirrored}. */
+    public Answers part(int from, int to) {
+        return new Answers(replies.subList(from, to), mirrored, documents);
+    }
+
     /**
      * What stands between the replies and their clients. The new store of a move names nothing: the old one has all that it shows.
      *
