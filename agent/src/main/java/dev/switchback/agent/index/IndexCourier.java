@@ -72,19 +72,19 @@ public final class IndexCourier {
 
     /**
      * Completes once each layout has all that is in its outbox now, or is suspended. If keys are given it may be for those alone, which
-     * then go ahead of a backlog. For a layout whose document the writer was {@code handed}, it is for that alone. It fails only by timing out.
+     * then go ahead of a backlog. For a layout whose documents the writer was {@code handed}, it is for those alone. It fails only by timing out.
      */
     static CompletableFuture<Void> settleAll(
             Stream<IndexCourier> couriers,
             List<List<String>> keys,
-            Map<LayoutId, Feed.Entry> handed,
+            Map<LayoutId, List<Feed.Entry>> handed,
             Duration patience) {
         return CompletableFuture.allOf(
                 couriers.map(courier -> courier.settle(keys, handed.get(courier.layout.id()), patience))
                         .toArray(CompletableFuture<?>[]::new));
     }
 
-    private CompletableFuture<Done> settle(List<List<String>> keys, Feed.@Nullable Entry handed, Duration patience) {
+    private CompletableFuture<Done> settle(List<List<String>> keys, @Nullable List<Feed.Entry> handed, Duration patience) {
         return excuses.cover(
                 handed == null
                         ? rounds.next(keys, patience)

@@ -27,12 +27,12 @@ final class PendingDocuments {
     private static final Duration LONGEST_UNCLEARED = Duration.ofSeconds(1);
 
     private final LongSupplier clockNanos;
-    private Map<CompletableFuture<Done>, Feed.Entry> handed = new LinkedHashMap<>();
+    private Map<CompletableFuture<Done>, List<Feed.Entry>> handed = new LinkedHashMap<>();
     private List<Feed.Stamp> sent = List.of();
     private long firstSentNanos;
 
     /** One round's share. A document has one try, since its door may have closed. */
-    record Load(Map<CompletableFuture<Done>, Feed.Entry> handed, List<Feed.Stamp> sent) {
+    record Load(Map<CompletableFuture<Done>, List<Feed.Entry>> handed, List<Feed.Stamp> sent) {
 
         boolean isEmpty() {
             return handed.isEmpty();
@@ -42,15 +42,19 @@ final class PendingDocuments {
             return handed.keySet();
         }
 
+        private Stream<Feed.Entry> documents() {
+            return handed.values().stream().flatMap(List::stream);
+        }
+
         /** The entries that a take may pass over, if the round sends this load before it answers anyone. */
         List<Feed.Stamp> held() {
-            return Stream.concat(sent.stream(), handed.values().stream().map(Feed.Entry::stamp))
+            return Stream.concat(sent.stream(), documents().map(Feed.Entry::stamp))
                     .toList();
         }
 
         /** The latest document of each record. An earlier one could only meet a conflict. */
         List<Feed.Entry> with(List<Feed.Entry> taken) {
-            return List.copyOf(Stream.concat(taken.stream(), handed.values().stream())
+            return List.copyOf(Stream.concat(taken.stream(), documents())
                     .collect(Collectors.toMap(
                             Feed.Entry::key,
                             entry -> entry,
@@ -64,10 +68,10 @@ final class PendingDocuments {
         this.clockNanos = clockNanos;
     }
 
-    /** The writer joins a round under the lock, so that the round cannot find it without its document. */
-    synchronized CompletableFuture<Done> add(Feed.Entry document, Supplier<CompletableFuture<Done>> joinRound) {
+    /** The writer joins a round under the lock, so that the round cannot find it without its documents. */
+    synchronized CompletableFuture<Done> add(List<Feed.Entry> documents, Supplier<CompletableFuture<Done>> joinRound) {
         CompletableFuture<Done> writer = joinRound.get();
-        handed.put(writer, document);
+        handed.put(writer, documents);
         return writer;
     }
 

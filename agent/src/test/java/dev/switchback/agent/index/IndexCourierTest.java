@@ -227,7 +227,7 @@ class IndexCourierTest {
     private CompletableFuture<DataReply> write(String key, long door) {
         outbox.add(entry(key, OPEN_DOOR));
         Operation put = new Operation(Operation.Kind.PUT, List.of(key), new Epoch(1), "{}", null, null);
-        Answers answers = new Answers(List.of(SERVED), null, Map.of(LAYOUT.id(), entry(key, door)));
+        Answers answers = new Answers(List.of(SERVED), null, Map.of(LAYOUT.id(), List.of(entry(key, door))));
         return new IndexConfirmer(() -> index.couriers(0).toList())
                 .confirm(List.of(Pending.of(List.of(put))), answers)
                 .getFirst()

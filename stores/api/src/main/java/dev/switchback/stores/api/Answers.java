@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
  * What a store answered, before the other store has had its say.
  *
  * @param mirrored present if the records are also kept in another store; no reply may then be given until it is confirmed
- * @param documents of a lone write, for those layouts of indexes that need nothing else of its transaction
+ * @param documents of the writes, for those layouts of indexes that need nothing else before any of the replies is given
  */
-public record Answers(List<DataReply> replies, @Nullable Mirrored mirrored, Map<LayoutId, Feed.Entry> documents) {
+public record Answers(List<DataReply> replies, @Nullable Mirrored mirrored, Map<LayoutId, List<Feed.Entry>> documents) {
 
     public Answers(List<DataReply> replies, @Nullable Mirrored mirrored) {
         this(replies, mirrored, Map.of());

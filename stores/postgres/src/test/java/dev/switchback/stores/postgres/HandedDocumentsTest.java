@@ -11,17 +11,19 @@ import dev.switchback.protocol.Json;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.data.Operation;
 import dev.switchback.stores.api.Answers;
+import dev.switchback.stores.api.Authority;
 import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.postgres.shard.PostgresShard;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A lone write hands over the very documents that a courier would read, or none. */
+/** A routed write hands over the very documents that a courier would read, or none. */
 class HandedDocumentsTest {
     private static final LayoutId NEXT = new LayoutId(2);
     private static final String NOTE = "{\"note\": \"routed\"}";
@@ -44,6 +46,24 @@ class HandedDocumentsTest {
             assertAsTaken(feed, write(rig, PATCH, NOTE, "4"), NEXT);
             feed.suspensions(NEXT).take(new Epoch(4), true);
             assertThat(write(rig, PATCH, NOTE, "4")).as("while suspended").isEmpty();
+        }
+    }
+
+    @Test
+    void aGroupHandsOverEachRecordsLastDocumentUnlessOneOfItsWritesIsRefused() throws SQLException {
+        try (Rig rig = new Rig("CREATE TABLE things (id integer PRIMARY KEY, note text); INSERT INTO things VALUES (2)",
+                        Json.MAPPER.readTree("{\"things\": [\"id\"]}")).adopt()) {
+            Feed feed = Indexed.feed(rig);
+            Authority authority = new PostgresShard(rig.datasetShard()).authority();
+            List<Operation> writes = List.of(
+                    rig.operation(PUT, List.of("1"), "{}"),
+                    rig.operation(DELETE, List.of("2"), null),
+                    rig.operation(PATCH, List.of("01"), NOTE));
+
+            assertThat(authority.write(writes, Duration.ofSeconds(20)).documents().get(LAYOUT))
+                    .hasSize(2)
+                    .containsExactlyInAnyOrderElementsOf(feed.take(LAYOUT, 10));
+            assertThat(authority.write(writes, Duration.ofSeconds(20)).documents()).isEmpty();
         }
     }
 
@@ -200,7 +220,12 @@ class HandedDocumentsTest {
         Answers answers = new PostgresShard(rig.datasetShard())
                 .authority()
                 .write(List.of(rig.operation(kind, List.of(key), body)), Duration.ofSeconds(20));
-        return answers.documents();
+        Map<LayoutId, Feed.Entry> handed = new HashMap<>();
+        answers.documents().forEach((layout, entries) -> {
+            assertThat(entries).hasSize(1);
+            handed.put(layout, entries.getFirst());
+        });
+        return handed;
     }
 
     private static void assertAsTaken(Feed feed, Map<LayoutId, Feed.Entry> handed, LayoutId... layouts) {

@@ -47,7 +47,7 @@ final class LoneCalls {
             Version version,
             @Nullable String record,
             Answers.@Nullable Mirrored mirrored,
-            Map<LayoutId, Feed.Entry> documents) {
+            Map<LayoutId, List<Feed.Entry>> documents) {
         static Answer read(ResultSet row, List<String> key) throws SQLException {
             boolean isMirrored = row.getObject(5) != null;
             Version version = new Version(new Epoch(row.getLong(2)), row.getLong(3));

@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres.shard;
 
 import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.Version;
 import dev.switchback.protocol.data.DataReply;
@@ -9,6 +10,7 @@ import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.data.RecordResult;
 import dev.switchback.stores.api.Answers;
 import dev.switchback.stores.api.Authority;
+import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.jdbc.CodeSwapGate;
 import dev.switchback.stores.postgres.jdbc.CommitMode;
@@ -24,8 +26,10 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -59,6 +63,8 @@ final class PostgresAuthority implements Authority {
     private static final Set<String> APPLIED = Set.of("CREATED", "UPDATED", "DELETED");
     private static final String MIRRORED = "MIRRORED";
     private static final String UNSETTLED = "UNSETTLED";
+    private static final String ROUNDS = "ROUNDS";
+    private static final String STORED = "STORED";
 
     private final DatasetShard datasetShard;
     private final CommitMode ending;
@@ -87,7 +93,7 @@ final class PostgresAuthority implements Authority {
                 "SELECT * FROM ${code}.serve(?::text[], ?::text[], ?, ?::text[], ?::text[], ?::text[], ?, ?)");
     }
 
-    /** {@code number} counts the operations from 1. Only the row that says that the records are mirrored has {@code wroteMore}. */
+    /** {@code number} counts the operations from 1. Only a row with the number 0 has {@code wroteMore}. */
     private record Row(
             int number,
             String outcome,
@@ -101,8 +107,8 @@ final class PostgresAuthority implements Authority {
                     row.getString(2),
                     new Version(new Epoch(row.getLong(3)), row.getLong(4)),
                     row.getString(5),
-                    Parcels.texts(row, 6),
-                    MIRRORED.equals(row.getString(2)) && FurtherRecords.wereWritten(row));
+                    STORED.equals(row.getString(2)) ? HandedDocuments.parts(row.getArray(6)) : Parcels.texts(row, 6),
+                    row.getInt(1) == 0 && FurtherRecords.wereWritten(row));
         }
 
         boolean isResult() {
@@ -233,11 +239,32 @@ final class PostgresAuthority implements Authority {
             declinesUntilNanos = System.nanoTime() + DECLINES_FOR.toNanos();
             return Optional.empty();
         }
-        long rounds = rows.getFirst().version().counter();
+        long rounds = withOutcome(rows, ROUNDS).getFirst().version().counter();
         if (rounds > FEW_ROUNDS && rounds > writes.size() / FEW_ROUNDS) {
             unfoldedUntilNanos = System.nanoTime() + UNFOLDED_FOR.toNanos();
         }
-        return Optional.of(separately(rows.subList(1, rows.size())));
+        List<Row> replies = rows.subList(rows.size() - all.size(), rows.size());
+        // A refusal waits for whatever the outbox holds of its record.
+        boolean allApplied = replies.subList(0, writes.size()).stream().allMatch(Row::isApplied);
+        return Optional.of(new Answers(
+                separately(replies).replies(),
+                null,
+                allApplied ? documents(withOutcome(rows, STORED), writes.getFirst().key().size()) : Map.of()));
+    }
+
+    private static List<Row> withOutcome(List<Row> rows, String outcome) {
+        return rows.stream().filter(row -> row.outcome().equals(outcome)).toList();
+    }
+
+    private static Map<LayoutId, List<Feed.Entry>> documents(List<Row> stored, int keyWidth) {
+        List<HandedDocuments.Handed> handed = new ArrayList<>();
+        for (Row row : stored) {
+            if (row.key() == null || row.wroteMore()) {
+                return Map.of();
+            }
+            handed.add(new HandedDocuments.Handed(row.key(), row.version()));
+        }
+        return HandedDocuments.byLayout(handed, keyWidth);
     }
 
     @Override

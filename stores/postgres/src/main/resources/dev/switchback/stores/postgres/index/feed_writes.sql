@@ -1,4 +1,4 @@
--- How a write reaches a layout. It is posted to the outbox, from which a courier takes its document. A lone routed write
+-- How a write reaches a layout. It is posted to the outbox, from which a courier takes its document. A routed write
 -- also hands its documents to its agent, so that nobody need read them again.
 
 -- name: to_format_4
@@ -94,9 +94,12 @@ EXCEPTION WHEN OTHERS THEN
   RETURN NULL;
 END $switchback$;
 
+-- name: is_handed
+-- An agent keeps what it is handed for as long as the index takes, so a large record waits in the outbox instead.
+current_setting('switchback.posted', true) = 'own' AND coalesce(octet_length(${reply}), 0) <= 32768
+
 -- name: after_write
-  -- An agent keeps what it is handed for as long as the index takes, so a large record waits in the outbox instead.
-  IF current_setting('switchback.posted', true) = 'own' AND coalesce(octet_length(_answer.record), 0) <= 32768 THEN
+  IF ${isHanded} THEN
     ${pinAgain}
     _answer.documents := ${code}.hand_over(k, ${stored});
   END IF;

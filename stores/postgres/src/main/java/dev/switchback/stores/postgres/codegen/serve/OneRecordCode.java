@@ -96,7 +96,12 @@ public record OneRecordCode(Blueprint blueprint, RecordForm form) {
         }
         // A mirror may write a row that both layouts share, which the user's triggers may then change.
         String stored = blueprint.migration() == null ? "_after" : template.fill("(${code}.load_old(ARRAY[k]))[1]");
-        return template.with("stored", stored).render("index/feed_writes#after_write");
+        return template.with("stored", stored).with("isHanded", isHanded(template, "_answer.record")).render("index/feed_writes#after_write");
+    }
+
+    /** A condition: the record with this reply should have its documents handed over. */
+    static String isHanded(SqlTemplate template, String reply) {
+        return template.with("reply", reply).render("index/feed_writes#is_handed");
     }
 
     /** Adds the statements by which a write that touches only the root row does without comparing and reading back. */

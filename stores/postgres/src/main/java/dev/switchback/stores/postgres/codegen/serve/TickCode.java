@@ -51,7 +51,8 @@ record TickCode(Blueprint blueprint, LayoutCode layouts) {
                         .with(
                                 "requesting",
                                 new RequestedRecord(blueprint, layouts).statements(shared.render(TEMPLATES + "held")))
-                        .with("keyOfV", Sql.columns("v.", blueprint.keys().parts()))
+                        .with("isHanded", OneRecordCode.isHanded(shared, "_result.record"))
+.with("keyOfV", Sql.columns("v.", blueprint.keys().parts()))
                         .with("store", store(template, oneRecord))
                         .with(
                                 "mirrorRound",

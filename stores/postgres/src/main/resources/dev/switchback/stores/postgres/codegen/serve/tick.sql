@@ -3,7 +3,8 @@
 
 -- name: signature
 -- The operations are the writes, which _kinds counts, and then the reads. It gives no row, and has done nothing, if the tables
--- need routed.sql. The row with the number 0 has as its counter how many rounds of storing it took.
+-- need routed.sql. Rows with the number 0 are no replies: ROUNDS has as its counter how many rounds of storing it took, and each
+-- state that was STORED has in place of a key what hand_over gave.
 CREATE FUNCTION ${code}.serve(
   _kinds text[], _parts text[], _epochs bigint[], _bodies text[], _matches text[], _none_matches text[],
   _row_wait_ms integer, _allowed_bytes bigint)
@@ -194,6 +195,7 @@ ${mirrorNoted}
       _result := _applied[_i];
       _result.record := to_json(${afterAsRead});
 ${giveResult}
+      RETURN NEXT ROW(0, 'STORED', _result.epoch, _result.counter, NULL, CASE WHEN ${isHanded} THEN ${code}.hand_over(k, _after) END)::${code}.result;
     END LOOP;
 
     EXIT WHEN _later IS NULL;
