@@ -27,6 +27,7 @@ public abstract class Traffic implements AutoCloseable {
     private final AtomicLong inFlight = new AtomicLong();
     private final AtomicLong acknowledgedWrites = new AtomicLong();
     private volatile int writesPerSecond;
+    private volatile int bunch = 1;
     private volatile boolean stopped;
 
     /** Reads the tables by SQL while the load goes on, for {@link #check} to hold against the history. */
@@ -50,6 +51,11 @@ public abstract class Traffic implements AutoCloseable {
     /** 0 pauses the load. */
     public final void setRate(int writesPerSecond) {
         this.writesPerSecond = writesPerSecond;
+    }
+
+    /** From now on so many requests are due at the same moment. The rate stays. */
+    public final void sendInBunchesOf(int requests) {
+        bunch = requests;
     }
 
     /** Raises the load to its rate in the first half of the time, because new JVMs cannot take all of it at once. */
@@ -130,9 +136,12 @@ public abstract class Traffic implements AutoCloseable {
             } else if (early > 0) {
                 LockSupport.parkNanos(early);
             } else {
-                inFlight.incrementAndGet();
-                sendNext(due);
-                due += TimeUnit.SECONDS.toNanos(1) / (2L * rate);
+                int together = bunch;
+                for (int i = 0; i < together; i++) {
+                    inFlight.incrementAndGet();
+                    sendNext(due);
+                }
+                due += together * TimeUnit.SECONDS.toNanos(1) / (2L * rate);
             }
         }
     }

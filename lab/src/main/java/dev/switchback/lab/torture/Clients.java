@@ -86,6 +86,9 @@ final class Clients implements AutoCloseable {
         adoptAll(backends, setting.plans());
 
         employees = Load.start(fleet, rig.employees(), 0);
+        // A hot record's writes must arrive together to be folded, which at this rate they seldom would by chance.
+        employees.focus(1 / 3.0);
+        employees.sendInBunchesOf(12);
         staff = Load.start(
                 fleet, flat, 0, LayoutStores.between(fleet, EAST, WEST, flat.shape()), "/v1/datasets/staff/records/");
         leave = LeaveLoad.start(fleet, seeded, seed, 0);
@@ -103,7 +106,8 @@ final class Clients implements AutoCloseable {
         // New JVMs cannot take the whole load at once. Each write comes with a read.
         for (int step = 1; step <= RAMP_STEPS; step++) {
             int writes = requestsPerSecond * step / RAMP_STEPS / 2;
-            employees.setRate(Math.max(1, writes * 30 / 100));
+            // The hot record's third comes on top of the employees' share of 30%.
+            employees.setRate(Math.max(1, writes * 45 / 100));
             staff.setRate(Math.max(1, writes * 44 / 100));
             leave.setRate(Math.max(1, writes * 16 / 100));
             wallets.setRate(Math.max(1, writes * 6 / 100));
