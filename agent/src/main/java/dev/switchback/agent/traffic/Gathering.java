@@ -1,6 +1,7 @@
 package dev.switchback.agent.traffic;
 
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How long requests wait for each other before they go to the store as a group. A call costs the store and both nodes
@@ -16,10 +17,19 @@ final class Gathering {
     /** The call is then a small part of what a request costs. */
     private static final int ENOUGH_BEFORE_THE_TICK = 64;
 
+    /**
+     * While there is a tick, a group must hang so long before another starts beside it. Where many shards are slow at once, as after
+     * a step, a further call would only have a further session plan the same functions.
+     */
+    static final Duration HANGING = Duration.ofMillis(100);
+
     private final long headStartNanos;
     private final Tick tick;
     private int groupsInStore;
     private long lastBeganNanos;
+
+    /** The head of the group that began last, while that is in the store and is no request that goes alone. */
+    private @Nullable Pending awaited;
 
     /** How many requests were about when the last group ended, in it or waiting. */
     private int company = 1;
@@ -37,6 +47,17 @@ final class Gathering {
     void began(long nowNanos) {
         groupsInStore++;
         lastBeganNanos = nowNanos;
+    }
+
+    void await(@Nullable Pending head) {
+        awaited = head;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Two requests may be alike.
+    void stopAwaiting(Pending head) {
+        if (awaited == head) {
+            awaited = null;
+        }
     }
 
     void ended(int requests, int waiting) {
@@ -63,6 +84,9 @@ final class Gathering {
             return 0;
         }
         long longest = groupsInStore > 0 ? headStartNanos : Math.min(headStartNanos, USUAL.toNanos());
-        return Math.max(0, lastBeganNanos + Math.max(longest, tickNanos) - nowNanos);
+        if (tickNanos > 0) {
+            longest = awaited != null ? HANGING.toNanos() : tickNanos;
+        }
+        return Math.max(0, lastBeganNanos + longest - nowNanos);
     }
 }

@@ -50,7 +50,6 @@ public final class Lanes {
     private final Deque<Pending> queue = new ArrayDeque<>();
     private final RecordLines records = new RecordLines(System.nanoTime());
     private int running;
-    private int gatherers;
     private final Set<List<Pending>> sharedGroups = Collections.newSetFromMap(new IdentityHashMap<>());
     private long singlyUntilNanos = System.nanoTime();
 
@@ -171,6 +170,7 @@ public final class Lanes {
     private synchronized void release(List<Pending> group) {
         gathering.ended(group.size(), queue.size());
         sharedGroups.remove(group);
+        gathering.stopAwaiting(group.getFirst());
         for (Pending pending : group) {
             if (pending.released().isDone()) {
                 records.release(pending, System.nanoTime());
@@ -188,16 +188,14 @@ public final class Lanes {
 
     /** The next group. With none, the lane has closed. */
     private synchronized List<Pending> take() {
-        // The lane that is waiting for the tick takes them all.
-        boolean isSpare = gatherers > 0 && tick.nanos() > 0;
-        if (!isSpare) {
-            gather();
-        }
-        List<Pending> group = isSpare || queue.isEmpty() ? List.of() : nextGroup();
+        gather();
+        List<Pending> group = queue.isEmpty() ? List.of() : nextGroup();
         if (group.isEmpty()) {
             if (--running == 0) {
                 tick.noteBusy(false);
             }
+            // One that waits in case a group hangs would keep the next request from opening a lane.
+            notifyAll();
             return group;
         }
         if (group.size() == queue.size()) {
@@ -212,6 +210,7 @@ public final class Lanes {
         if (!goesAlone(group.getFirst())) {
             sharedGroups.add(group);
         }
+        gathering.await(sharedGroups.contains(group) ? group.getFirst() : null);
         if (!queue.isEmpty() && queue.stream().anyMatch(records::isFree)) {
             try {
                 openLane();
@@ -244,14 +243,11 @@ public final class Lanes {
             if (left == 0) {
                 return;
             }
-            gatherers++;
             try {
                 TimeUnit.NANOSECONDS.timedWait(this, left);
             } catch (InterruptedException stopping) {
                 Thread.currentThread().interrupt();
                 return;
-            } finally {
-                gatherers--;
             }
         }
     }

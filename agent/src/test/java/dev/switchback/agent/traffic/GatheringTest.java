@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class GatheringTest {
@@ -57,6 +58,23 @@ class GatheringTest {
         assertThat(waits).containsExactly(0L, 0L, 36L, 48L, 60L, 72L, 80L, 80L);
         assertThat(gathering.nanosLeft(64, 0)).as("a large group").isZero();
         assertThat(gathering.nanosLeft(1, 8_000_000)).as("on an idle shard").isZero();
+    }
+
+    @Test
+    void withATickOnlyAGroupThatHangsHasAnotherStartBesideIt() {
+        IntStream.range(0, 8).forEach(_ -> tick.noteBusy(true));
+        gathering.began(0);
+        gathering.await(Pending.of(List.of()));
+        assertThat(gathering.nanosLeft(12, 0)).isEqualTo(Gathering.HANGING.toNanos());
+
+        gathering.began(Gathering.HANGING.toNanos());
+        Pending second = Pending.of(List.of());
+        gathering.await(second);
+        gathering.ended(12, 1);
+        gathering.stopAwaiting(second);
+        assertThat(gathering.nanosLeft(1, Gathering.HANGING.toNanos()))
+                .as("while the first still hangs")
+                .isEqualTo(tick.nanos());
     }
 
     @Test

@@ -39,6 +39,7 @@ class FoldingTest {
             """;
     private static final String RULES = """
             ALTER TABLE staff ADD UNIQUE (code), ADD FOREIGN KEY (team) REFERENCES teams, ADD CHECK (team <> 2);
+            CREATE UNIQUE INDEX ON staff (lower(code));
             CREATE TABLE badges (staff bigint REFERENCES staff);
             INSERT INTO badges VALUES (2);
             """;
@@ -52,6 +53,7 @@ class FoldingTest {
             "{\"name\": null}",
             "{\"name\": \"" + TOO_LONG_FOR_AN_INDEX + "\"}",
             "{\"code\": \"mine\"}",
+            "{\"code\": \"MINE\"}",
             "{\"code\": \"too long\"}",
             "{\"team\": 2}",
             "{\"team\": 3}",
@@ -170,6 +172,7 @@ class FoldingTest {
                 "ALTER TABLE staff ADD CHECK (team > 0) NOT VALID",
                 "CREATE UNIQUE INDEX ON staff (name)",
                 "CREATE INDEX ON staff (lower(name))",
+                "REVOKE DELETE ON staff FROM CURRENT_USER",
                 "CREATE PUBLICATION everyone FOR TABLE staff",
                 """
                 CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';

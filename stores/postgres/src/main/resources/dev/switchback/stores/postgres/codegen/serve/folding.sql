@@ -7,13 +7,14 @@
 --   1  it is NOT NULL;
 --   2  it is in an index that refuses only a long value;
 --   4  it is under another rule, which a state meets if it leaves the stored rows, and this column of them, as they are.
--- Null if a table has other columns than these functions know, a check that a stored row may fail, or is published.
+-- Null if a table has other columns than these functions know, a write that our role may not make, a check that a stored row may
+-- fail, or is published.
 CREATE FUNCTION ${code}.folding_rules_now() RETURNS smallint[] LANGUAGE plpgsql AS $switchback$
 BEGIN
   RETURN (
     WITH own(n, id, columns, identity) AS (VALUES ${tables}),
     indexes AS (
-      SELECT indrelid, indkey::smallint[] || ARRAY(
+      SELECT indrelid, array_remove(indkey::smallint[], 0::smallint) || ARRAY(
                SELECT m[1]::smallint FROM regexp_matches(concat(indexprs, indpred), ':varattno (\d+)', 'g') m) AS numbers,
              indexprs IS NULL AND indpred IS NULL AND amname IN ('btree', 'hash', 'gin', 'brin') AND NOT indisexclusion
                AND (NOT indisunique OR indisprimary AND ${code}.column_names(indrelid, (indkey::smallint[])[:indnkeyatts - 1]) @> own.identity) AS is_plain
@@ -36,6 +37,7 @@ BEGIN
     FROM own JOIN pg_attribute ON attrelid = own.id AND attnum > 0 AND NOT attisdropped
     WHERE (SELECT bool_and(columns = ARRAY(
              SELECT attname::text FROM pg_attribute WHERE attrelid = id AND attnum > 0 AND NOT attisdropped AND attgenerated = '' ORDER BY attnum)) FROM own)
+      AND NOT EXISTS (SELECT FROM own, unnest('{INSERT,UPDATE,DELETE}'::text[]) verb WHERE NOT has_table_privilege(id, verb))
       AND NOT EXISTS (SELECT FROM checks WHERE NOT convalidated OR conbin::text ~ 'SQLVALUEFUNCTION' OR EXISTS (
             SELECT FROM regexp_matches(conbin::text, 'funcid (\d+)', 'g') m JOIN pg_proc p ON p.oid = m[1]::oid WHERE provolatile <> 'i'))
       AND NOT EXISTS (SELECT FROM pg_publication WHERE puballtables)
