@@ -125,6 +125,32 @@ class CancelledCommitTest {
     }
 
     @Test
+    void foldedWritesAndTheReadsAlongWithThemWaitForAStandbyToo() throws Throwable {
+        OwnServers.run(() -> {
+            try (Rig rig = new Rig(ITEMS, TABLES).adopt();
+                    PostgresDriver driver = new PostgresDriver()) {
+                Authority own = new PostgresShard(rig.datasetShard()).authority();
+                Authority other = driver.open(rig.orders(), 0).authority();
+                List<Operation> patches = Collections.nCopies(
+                        12, rig.operation(Operation.Kind.PATCH, List.of("1"), "{\"code\": \"new\"}"));
+                waitForStandby(rig.database, true);
+                assertFails(
+                        StoreException.Kind.LOST, rig.database, CANCEL, () -> own.write(patches, Rig.PATIENT.patience()));
+
+                // This write is stale, so the call has no commit of its own that would wait.
+                Operation stale = new Operation(Operation.Kind.DELETE, List.of("2"), Epoch.NONE, null, null, null);
+                assertWaits(() -> other.serve(List.of(stale), List.of(get(rig, "1")), Rig.PATIENT.patience()));
+
+                waitForStandby(rig.database, false);
+                assertThat(rig.get("1").version().counter()).isEqualTo(12);
+                assertThat(rig.database.texts(NAMES.fill("SELECT ctid FROM ${state}.versions WHERE k1 = 1")))
+                        .as("the one version that was ever stored")
+                        .containsExactly("(0,1)");
+            }
+        });
+    }
+
+    @Test
     void noAgentShowsAWrappedCommitThatTheStandbysMayLack() throws Throwable {
         OwnServers.run(() -> {
             try (Rig rig = new Rig(ITEMS, TABLES).adopt()) {
