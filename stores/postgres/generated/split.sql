@@ -1087,7 +1087,7 @@ BEGIN
   RETURN (
     WITH own(n, id, columns, identity) AS (VALUES (0, to_regclass('public.employees')::oid, ARRAY['id', 'name', 'pay_history']::text[], ARRAY['id']::text[]), (1, to_regclass('public.pay_periods')::oid, ARRAY['employee_id', 'period', 'gross']::text[], ARRAY['employee_id', 'period']::text[])),
     indexes AS (
-      SELECT indrelid, indkey::smallint[] || ARRAY(
+      SELECT indrelid, array_remove(indkey::smallint[], 0::smallint) || ARRAY(
                SELECT m[1]::smallint FROM regexp_matches(concat(indexprs, indpred), ':varattno (\d+)', 'g') m) AS numbers,
              indexprs IS NULL AND indpred IS NULL AND amname IN ('btree', 'hash', 'gin', 'brin') AND NOT indisexclusion
                AND (NOT indisunique OR indisprimary AND "switchbackfn_employees".column_names(indrelid, (indkey::smallint[])[:indnkeyatts - 1]) @> own.identity) AS is_plain
@@ -1110,6 +1110,7 @@ BEGIN
     FROM own JOIN pg_attribute ON attrelid = own.id AND attnum > 0 AND NOT attisdropped
     WHERE (SELECT bool_and(columns = ARRAY(
              SELECT attname::text FROM pg_attribute WHERE attrelid = id AND attnum > 0 AND NOT attisdropped AND attgenerated = '' ORDER BY attnum)) FROM own)
+      AND NOT EXISTS (SELECT FROM own, unnest('{INSERT,UPDATE,DELETE}'::text[]) verb WHERE NOT has_table_privilege(id, verb))
       AND NOT EXISTS (SELECT FROM checks WHERE NOT convalidated OR conbin::text ~ 'SQLVALUEFUNCTION' OR EXISTS (
             SELECT FROM regexp_matches(conbin::text, 'funcid (\d+)', 'g') m JOIN pg_proc p ON p.oid = m[1]::oid WHERE provolatile <> 'i'))
       AND NOT EXISTS (SELECT FROM pg_publication WHERE puballtables)
@@ -5017,6 +5018,8 @@ CASE WHEN t."name" = _given."name" THEN t."name" ELSE _given."name" END, "pay_hi
         RAISE program_limit_exceeded USING MESSAGE = 'switchback_reply_too_large';
       END IF;
       RETURN NEXT _result;
+      RETURN NEXT ROW(0, 'STORED', _result.epoch, _result.counter, NULL, CASE WHEN -- An agent keeps what it is handed for as long as the index takes, so a large record waits in the outbox instead.
+current_setting('switchback.posted', true) = 'own' AND coalesce(octet_length(_result.record), 0) <= 32768 THEN "switchbackfn_employees".hand_over(k, _after) END)::"switchbackfn_employees".result;
     END LOOP;
 
     EXIT WHEN _later IS NULL;
@@ -7003,8 +7006,8 @@ SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, 
   IF octet_length(_answer.record) > _allowed_bytes THEN
     RAISE program_limit_exceeded USING MESSAGE = 'switchback_reply_too_large';
   END IF;
-  -- An agent keeps what it is handed for as long as the index takes, so a large record waits in the outbox instead.
-  IF current_setting('switchback.posted', true) = 'own' AND coalesce(octet_length(_answer.record), 0) <= 32768 THEN
+  IF -- An agent keeps what it is handed for as long as the index takes, so a large record waits in the outbox instead.
+current_setting('switchback.posted', true) = 'own' AND coalesce(octet_length(_answer.record), 0) <= 32768 THEN
     _pinned := CASE WHEN ARRAY[pg_catalog.current_setting('search_path'), pg_catalog.current_setting('timezone'), pg_catalog.current_setting('datestyle'), pg_catalog.current_setting('intervalstyle'), pg_catalog.current_setting('extra_float_digits'), pg_catalog.current_setting('bytea_output'), pg_catalog.current_setting('plan_cache_mode'), pg_catalog.current_setting('standard_conforming_strings'), pg_catalog.current_setting('array_nulls'), pg_catalog.current_setting('transform_null_equals'), pg_catalog.current_setting('quote_all_identifiers'), pg_catalog.current_setting('xmloption')] OPERATOR(pg_catalog.<>) ARRAY[("switchbackfn_employees".pinned_settings())[1], ("switchbackfn_employees".pinned_settings())[2], ("switchbackfn_employees".pinned_settings())[3], ("switchbackfn_employees".pinned_settings())[4], ("switchbackfn_employees".pinned_settings())[5], ("switchbackfn_employees".pinned_settings())[6], ("switchbackfn_employees".pinned_settings())[12], ("switchbackfn_employees".pinned_settings())[13], ("switchbackfn_employees".pinned_settings())[14], ("switchbackfn_employees".pinned_settings())[15], ("switchbackfn_employees".pinned_settings())[16], ("switchbackfn_employees".pinned_settings())[17]]
      THEN "switchbackfn_employees".pin_settings("switchbackfn_employees".pinned_settings()) END;
     _answer.documents := "switchbackfn_employees".hand_over(k, ("switchbackfn_employees".load_old(ARRAY[k]))[1]);

@@ -84,7 +84,8 @@ public final class IndexCourier {
                         .toArray(CompletableFuture<?>[]::new));
     }
 
-    private CompletableFuture<Done> settle(List<List<String>> keys, @Nullable List<Feed.Entry> handed, Duration patience) {
+    private CompletableFuture<Done> settle(
+            List<List<String>> keys, @Nullable List<Feed.Entry> handed, Duration patience) {
         return excuses.cover(
                 handed == null
                         ? rounds.next(keys, patience)

@@ -113,7 +113,13 @@ public final class Traffic {
         // In a move a write waits for the other store anyway.
         Tick tick = slicing.target() == null ? shared.tick() : Tick.NONE;
         this.writes = new Lanes(
-                () -> WRITE_LANES + furtherLanes.getAsInt(), authority::foldsWrites, groups, headStart, tick, shared.threads(), this::write);
+                () -> WRITE_LANES + furtherLanes.getAsInt(),
+                authority::foldsWrites,
+                groups,
+                headStart,
+                tick,
+                shared.threads(),
+                this::write);
         this.reads = new Lanes(() -> READ_LANES, groups, headStart, shared.threads(), this::read);
     }
 

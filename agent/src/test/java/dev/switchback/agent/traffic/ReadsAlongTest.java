@@ -69,7 +69,8 @@ class ReadsAlongTest {
             return declines
                     ? Optional.empty()
                     : Optional.of(call(
-                            "serve", Stream.concat(writes.stream(), gets.stream()).toList()));
+                            "serve",
+                            Stream.concat(writes.stream(), gets.stream()).toList()));
         }
 
         @Override
@@ -112,8 +113,8 @@ class ReadsAlongTest {
 
     /** A read, a write and a read. Gives their replies. */
     private List<String> sendTogether() {
-        List<CompletableFuture<String>> replies = List.of(
-                send(Operation.Kind.GET, "1"), send(Operation.Kind.DELETE, "2"), send(Operation.Kind.GET, "3"));
+        List<CompletableFuture<String>> replies =
+                List.of(send(Operation.Kind.GET, "1"), send(Operation.Kind.DELETE, "2"), send(Operation.Kind.GET, "3"));
         while (!lanes.isEmpty()) {
             lanes.remove().run();
         }

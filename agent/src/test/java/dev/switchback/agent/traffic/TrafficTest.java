@@ -39,8 +39,8 @@ class TrafficTest {
             0,
             new Traffic.Shared(
                     lanes::add,
- new Tick(),
- new LateReads(),
+                    new Tick(),
+                    new LateReads(),
                     new Admission(),
                     new SimpleMeterRegistry().counter("stale"),
                     new WriteLatency(new Hops(), new Governor()),

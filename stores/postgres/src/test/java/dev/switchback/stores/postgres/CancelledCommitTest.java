@@ -135,7 +135,10 @@ class CancelledCommitTest {
                         12, rig.operation(Operation.Kind.PATCH, List.of("1"), "{\"code\": \"new\"}"));
                 waitForStandby(rig.database, true);
                 assertFails(
-                        StoreException.Kind.LOST, rig.database, CANCEL, () -> own.write(patches, Rig.PATIENT.patience()));
+                        StoreException.Kind.LOST,
+                        rig.database,
+                        CANCEL,
+                        () -> own.write(patches, Rig.PATIENT.patience()));
 
                 // This write is stale, so the call has no commit of its own that would wait.
                 Operation stale = new Operation(Operation.Kind.DELETE, List.of("2"), Epoch.NONE, null, null, null);

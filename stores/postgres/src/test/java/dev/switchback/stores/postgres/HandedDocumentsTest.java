@@ -51,8 +51,10 @@ class HandedDocumentsTest {
 
     @Test
     void aGroupHandsOverEachRecordsLastDocumentUnlessOneOfItsWritesIsRefused() throws SQLException {
-        try (Rig rig = new Rig("CREATE TABLE things (id integer PRIMARY KEY, note text); INSERT INTO things VALUES (2)",
-                        Json.MAPPER.readTree("{\"things\": [\"id\"]}")).adopt()) {
+        try (Rig rig = new Rig(
+                        "CREATE TABLE things (id integer PRIMARY KEY, note text); INSERT INTO things VALUES (2)",
+                        Json.MAPPER.readTree("{\"things\": [\"id\"]}"))
+                .adopt()) {
             Feed feed = Indexed.feed(rig);
             Authority authority = new PostgresShard(rig.datasetShard()).authority();
             List<Operation> writes = List.of(
@@ -60,10 +62,14 @@ class HandedDocumentsTest {
                     rig.operation(DELETE, List.of("2"), null),
                     rig.operation(PATCH, List.of("01"), NOTE));
 
-            assertThat(authority.write(writes, Duration.ofSeconds(20)).documents().get(LAYOUT))
+            assertThat(authority
+                            .write(writes, Duration.ofSeconds(20))
+                            .documents()
+                            .get(LAYOUT))
                     .hasSize(2)
                     .containsExactlyInAnyOrderElementsOf(feed.take(LAYOUT, 10));
-            assertThat(authority.write(writes, Duration.ofSeconds(20)).documents()).isEmpty();
+            assertThat(authority.write(writes, Duration.ofSeconds(20)).documents())
+                    .isEmpty();
         }
     }
 

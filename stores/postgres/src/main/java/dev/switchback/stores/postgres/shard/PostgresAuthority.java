@@ -249,7 +249,11 @@ final class PostgresAuthority implements Authority {
         return Optional.of(new Answers(
                 separately(replies).replies(),
                 null,
-                allApplied ? documents(withOutcome(rows, STORED), writes.getFirst().key().size()) : Map.of()));
+                allApplied
+                        ? documents(
+                                withOutcome(rows, STORED),
+                                writes.getFirst().key().size())
+                        : Map.of()));
     }
 
     private static List<Row> withOutcome(List<Row> rows, String outcome) {

@@ -96,7 +96,9 @@ public record OneRecordCode(Blueprint blueprint, RecordForm form) {
         }
         // A mirror may write a row that both layouts share, which the user's triggers may then change.
         String stored = blueprint.migration() == null ? "_after" : template.fill("(${code}.load_old(ARRAY[k]))[1]");
-        return template.with("stored", stored).with("isHanded", isHanded(template, "_answer.record")).render("index/feed_writes#after_write");
+        return template.with("stored", stored)
+                .with("isHanded", isHanded(template, "_answer.record"))
+                .render("index/feed_writes#after_write");
     }
 
     /** A condition: the record with this reply should have its documents handed over. */

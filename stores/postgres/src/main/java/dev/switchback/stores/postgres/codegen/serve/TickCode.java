@@ -52,7 +52,7 @@ record TickCode(Blueprint blueprint, LayoutCode layouts) {
                                 "requesting",
                                 new RequestedRecord(blueprint, layouts).statements(shared.render(TEMPLATES + "held")))
                         .with("isHanded", OneRecordCode.isHanded(shared, "_result.record"))
-.with("keyOfV", Sql.columns("v.", blueprint.keys().parts()))
+                        .with("keyOfV", Sql.columns("v.", blueprint.keys().parts()))
                         .with("store", store(template, oneRecord))
                         .with(
                                 "mirrorRound",
