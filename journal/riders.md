@@ -42,5 +42,15 @@ It adds the versions that another move has left unsettled all through the readmi
 
 It costs a courier one look into `pg_proc` for each parcel that it takes, and one query of each other move's outbox where there is one. Not timed.
 
-## What is left
-- Two datasets whose functions belong to different roles do not see each other.
+## Moves that cannot be asked
+Two datasets whose functions belong to different roles do not call each other, since the other's could be made to run anything. Nor do 0.6's functions take part, which a restored disk can have. Half a transaction then came back in silence.
+
+| Option | Against it |
+|---|---|
+| `start` refuses a second role | Two teams could not move from one database, and moves that 0.6 began would stay as they were. |
+| Refuse the transaction | `start` would make valid writes fail. |
+| Look for such a move on the restored disk | The disk may be from before it began. |
+| Each parcel takes that move's name along, as a rider | Taken. A disk with 0.6's functions is searched too. |
+
+Before the old store takes any record back, the agent notes each such name in `repairs`, and the link stays closed until an operator has deleted the row. A restart that loses nothing takes nothing back, and waits for nobody.
+The cost is an operator after every true restore beside such a move, whether or not a transaction was torn. The name stays in the new store until later riders come, so also after that move has ended. `TwoMovesRestoreTest` has the cases.

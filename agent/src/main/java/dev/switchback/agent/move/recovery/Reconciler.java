@@ -191,6 +191,7 @@ public final class Reconciler {
             }
             ends.next().ranges().voidVerdict();
             if (to.equals(ends.old())) {
+                to.side().siblings().ifPresent(Siblings::noteUnaskedMoves);
                 new Arbiter(ends, epoch).keepUntoldRows(lost);
             }
             for (Parcel parcel : from.versions().packToReconcile(epoch, lost)) {

@@ -65,6 +65,9 @@ public interface Siblings {
      */
     Optional<String> unsettledRepairs();
 
+    /** In the old store, before it takes records back: notes for {@link #unsettledRepairs} each other move whose parts it cannot ask about. */
+    void noteUnaskedMoves();
+
     /** In the old store: whether contract has yet to take their names away, which no link may go on alone before. */
     boolean tablesHaveTheirNames();
 

@@ -81,6 +81,42 @@ class TwoMovesRestoreTest {
     }
 
     @Test
+    void soDoesOneBesideAnotherRolesMoveWhichCannotBeAsked() throws SQLException {
+        savings.startAgent().awaitEntries(0);
+        savings.stopAgent();
+        Database.Backup beforeTheRole = wallets.backUp(wallets.old);
+        wallets.old.alterAsSuperuser("ALTER SCHEMA switchbackfn_savings OWNER TO application; GRANT USAGE ON SCHEMA switchbackfn_savings TO PUBLIC");
+        wallets.old.write(TRANSFER);
+        wallets.awaitEntries(0);
+        wallets.forgetTheOldRun();
+        wallets.readmit().awaitRoutes();
+
+        beforeTheRole.restore();
+
+        expectHeldForTheUnaskedMove();
+    }
+
+    @Test
+    void andOneOnADiskWithTheLastReleasesFunctions() throws SQLException {
+        wallets.stopAgent();
+        backup.restore();
+        wallets.old.alter(Names.of(Fixtures.DATASET).template().fill("""
+                DROP FUNCTION ${code}.note_missing_parts, ${code}.unsettled_repairs;
+                CREATE OR REPLACE FUNCTION ${code}.keep_riders(_link integer, _riders ${code}.riders) RETURNS void LANGUAGE sql
+                AS 'INSERT INTO ${move}.riders VALUES (_link, md5(_riders.parcels), _riders.run, _riders.taken_at, _riders.parcels)'"""));
+        wallets.startAgent();
+
+        expectHeldForTheUnaskedMove();
+    }
+
+    private void expectHeldForTheUnaskedMove() throws SQLException {
+        wallets.readmit().awaitWaitingOf(0, "cannot ask the move of savings");
+        assertThat(wallets.old.texts("DELETE FROM " + REPAIRS + " RETURNING rows ->> 'unasked_move'"))
+                .containsExactly("savings");
+        wallets.awaitRoutes();
+    }
+
+    @Test
     void aRestartThatLosesNothingWaitsForNoOtherMove() throws SQLException {
         wallets.forgetTheOldRun();
 

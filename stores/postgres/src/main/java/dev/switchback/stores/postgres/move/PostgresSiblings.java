@@ -5,6 +5,7 @@ import dev.switchback.protocol.spec.Amendment;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.api.Siblings;
+import dev.switchback.stores.postgres.codegen.move.MoveCode;
 import dev.switchback.stores.postgres.jdbc.Errors;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
@@ -76,11 +77,29 @@ record PostgresSiblings(LinkCalls calls) implements Siblings {
 
     @Override
     public Optional<String> unsettledRepairs() {
-        return Errors.unlessUndefined(
-                true,
-                () -> calls.call("SELECT ${code}.unsettled_repairs(?)", REASON, calls.link())
-                        .getFirst(),
-                Optional::empty);
+        return Errors.<Optional<String>>unlessUndefined(
+                        true,
+                        () -> calls.call("SELECT ${code}.unsettled_repairs(?)", REASON, calls.link())
+                                .getFirst(),
+                        Optional::empty)
+                .or(() -> {
+                    try (Session session = calls.session()) {
+                        return session.texts(ofLink("unasked_move")).stream().findFirst();
+                    }
+                });
+    }
+
+    @Override
+    public void noteUnaskedMoves() {
+        try (Session session = calls.session()) {
+            session.execute(ofLink("note_unasked_moves"));
+        }
+    }
+
+    private String ofLink(String section) {
+        return MoveCode.withMovesBeside(calls.datasetShard().names().template())
+                .with("link", calls.link())
+                .render("move/move_riders#" + section);
     }
 
     @Override

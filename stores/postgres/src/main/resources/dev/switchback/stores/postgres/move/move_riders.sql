@@ -4,6 +4,7 @@
 --
 -- A rider that cannot be stored keeps the link closed, and is named in the table repairs until its records have come by another way.
 -- That is so for one from before an amendment. So it is for another moving dataset's part, of which only some versions ride along.
+-- Of a move that we cannot ask only the name does, and then any record that the old store takes back may be half of a transaction.
 
 -- name: functions
 -- What a parcel has as its field settled. Riders that were taken before settled_below have reached their own shards.
@@ -16,6 +17,12 @@ BEGIN
     SELECT format('%I', n.nspname) FROM pg_proc p JOIN pg_namespace n ON n.oid = p.pronamespace, pg_namespace own
     WHERE p.proname = 'other_moves' AND starts_with(n.nspname, 'switchbackfn_')
       AND own.oid = ${codeName}::regnamespace AND n.oid <> own.oid AND n.nspowner = own.nspowner;
+END $switchback$;
+
+-- The datasets of all of this database's other moves, whichever role or release has made their functions.
+CREATE FUNCTION ${code}.moves_beside() RETURNS SETOF text LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  RETURN QUERY ${movesBeside};
 END $switchback$;
 
 -- A part is some of the versions that a transaction wrote in one dataset.
@@ -70,13 +77,13 @@ CREATE FUNCTION ${code}.parcels_of(_riders text) RETURNS ${code}.parcel[] LANGUA
   SELECT convert_from(decode(_riders, 'base64'), getdatabaseencoding())::${code}.parcel[]
 $switchback$;
 
--- Adds a rider for each of the parcel's transactions that is unsettled in another move.
+-- Adds a rider for each of the parcel's transactions that is unsettled in another move, and one for each move that cannot be asked.
 CREATE FUNCTION ${code}.with_other_moves(_link integer, _parcel ${code}.parcel) RETURNS ${code}.parcel LANGUAGE plpgsql STABLE AS $switchback$
 #variable_conflict use_column
 DECLARE
   _halves ${code}.parcel[];
 BEGIN
-  IF _parcel.size IS NULL OR NOT EXISTS (SELECT FROM ${code}.other_moves()) THEN
+  IF _parcel.size IS NULL OR NOT EXISTS (SELECT FROM ${code}.moves_beside()) THEN
     RETURN _parcel;
   END IF;
   _halves := ARRAY(
@@ -84,7 +91,10 @@ BEGIN
     FROM ${code}.parts_in_other_moves(ARRAY(
       SELECT DISTINCT e.xid FROM unnest(_parcel.keys::${code}.key[]) k,
         LATERAL (SELECT xid FROM ${move}.outbox t WHERE link = _link AND ${versionMatches} AND xid + 0 <> 0 OFFSET 0) e)) other,
-      ${code}.unsettled_parts(ARRAY[other.writer]) own);
+      ${code}.unsettled_parts(ARRAY[other.writer]) own
+    UNION ALL
+    SELECT ${code}.rider_of(jsonb_build_object('unasked_move', dataset)) FROM ${code}.moves_beside() dataset
+    WHERE _parcel.size > 0 AND quote_ident('switchbackfn_' || dataset) NOT IN (SELECT ${code}.other_moves()));
   IF _halves <> '{}' THEN
     _parcel.settled := ${code}.riding(_link, ${code}.parcels_of((_parcel.settled::${code}.riders).parcels) || _halves, false);
   END IF;
@@ -310,3 +320,26 @@ AND NOT EXISTS (
 -- name: riders_afresh
 -- A cursor, since they are of one snapshot, and may be many.
 DECLARE riders CURSOR FOR SELECT ${columns} FROM ${code}.riders_afresh(${link}) parcel
+
+-- name: moves_beside
+SELECT substr(nspname, length('switchbackfn_') + 1) FROM pg_proc p JOIN pg_namespace n ON n.oid = p.pronamespace
+WHERE p.proname = 'keep_riders' AND starts_with(nspname, 'switchbackfn_') AND n.oid <> ${codeName}::regnamespace
+
+-- name: note_unasked_moves
+-- This and the next use no function of ours, since the disk may have those of release 0.6. Those ask no move, and pass over other datasets' riders.
+WITH disk AS (SELECT to_regproc(${codeName} || '.note_missing_parts') IS NULL AS asks_none)
+INSERT INTO ${state}.repairs (label, rows)
+SELECT '', noted FROM (
+    SELECT coalesce(said ->> 'unasked_move', CASE WHEN asks_none THEN said #>> '{missing_part, dataset}' END)
+    FROM disk, ${move}.riders, unnest(convert_from(decode(parcels, 'base64'), getdatabaseencoding())::${code}.parcel[]) p,
+      LATERAL (SELECT CASE WHEN p.stamps IS NULL THEN p.records::jsonb END) r(said)
+    WHERE link = ${link}
+    UNION
+    SELECT dataset FROM disk, (${movesBeside}) b(dataset) WHERE asks_none) unasked(dataset),
+  jsonb_build_object('link', ${link}, 'unasked_move', dataset) noted
+WHERE dataset IS NOT NULL AND NOT EXISTS (SELECT FROM ${state}.repairs WHERE label = '' AND rows = noted)
+
+-- name: unasked_move
+SELECT format('the old store has been restored, and cannot ask the move of %s whether it lacks records that were written together with ones that it has taken back;'
+              ' mend what you need, and delete the rows of %s.repairs that have the key unasked_move', rows ->> 'unasked_move', ${stateName})
+FROM ${state}.repairs WHERE label = '' AND rows -> 'link' = to_jsonb(${link}) AND rows -> 'unasked_move' IS NOT NULL ORDER BY id LIMIT 1

@@ -119,6 +119,11 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
                 .with("hasEvidence", marks.render("move/move_loads#has_evidence"));
     }
 
+    /** Adds that query of move_riders.sql. */
+    public static SqlTemplate withMovesBeside(SqlTemplate names) {
+        return names.with("movesBeside", names.render("move/move_riders#moves_beside"));
+    }
+
     private String outbox() {
         // The subquery has the names looked up once for a statement, and not for each of its rows.
         SqlTemplate template = template()
@@ -158,7 +163,7 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
                 + "\n" + template.render("move/move_landing#functions")
                 + "\n" + template.render("move/move_held_back#functions")
                 + "\n" + template.render("move/move_hushing#functions")
-                + "\n" + template.render("move/move_riders#functions")
+                + "\n" + withMovesBeside(template).render("move/move_riders#functions")
                 + "\n" + CommitCode.functions(template, blueprint, move.ownLinks())
                 + "\n" + template.with("everyRow", records.everyRow()).render("move/move_partitions#functions");
     }
