@@ -22,6 +22,9 @@ The rejected options were weighed on paper, unless a number is given.
 
 A first draft made the missing canary a warning. That put one on the plainest plan with a `serial`, so it is a note, and the gate names it.
 
+A dump of the resting store went on from halfway too. But it takes no write until `free_this_copy()`, and holds the ceilings that the store had noted, so that function now sets its sequences to those (`StagingCopyTest`).
+To have the resting copy itself follow the ceiling would need the old store to grant by drawing, and the new one to step over strays and fail a commit that had met one. That was not built.
+
 ## Round trips
 None is added to a transaction that stays within its grant, or that writes. A handoff makes three calls as before, and no longer asks first whether each function exists.
 An idle link makes up to four small calls a second, where it made three. Nothing was timed.

@@ -88,6 +88,7 @@ class StagingCopyTest {
                 copy.alter(FREEING);
 
                 copy.write("INSERT INTO jobs (tries, parent) VALUES (1, 1)");
+                assertThat(copy.texts("SELECT max(id) < 5000 FROM jobs")).containsExactly("t");
                 assertThatThrownBy(() -> copy.write("UPDATE jobs SET parent = -1"))
                         .hasMessageContaining("under");
                 assertThat(copy.texts(RULES)).isEqualTo(untouched.texts(RULES));

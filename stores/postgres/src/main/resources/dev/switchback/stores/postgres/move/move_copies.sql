@@ -40,6 +40,10 @@ BEGIN
     RAISE object_not_in_prerequisite_state USING MESSAGE = 'switchback: this database takes part in a move',
       HINT = 'To end the move, run switchback rollback --all.';
   END IF;
+  -- The sequences of a store that does not serve rest far ahead.
+  IF ${hasSequences} AND NOT ${code}.draws() THEN
+    PERFORM ${code}.draw_from_note('{}');
+  END IF;
   FOREACH _statement IN ARRAY
     (SELECT CASE WHEN is_old THEN structures::json ->> 'unguard_old' ELSE format('SELECT %s.give_last_rules()', ${codeName}) END FROM ${move}.move)
     || ARRAY[${dropIndexes}, ${liftCaps}] || ARRAY(
