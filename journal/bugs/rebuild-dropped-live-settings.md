@@ -32,4 +32,10 @@ All on paper.
 
 The first version knew only the default guesses. A tester (a model) showed that a rebuild which changes a dynamic template could then never be cut over, so all of a new field counts as a guess where there are templates.
 
-A field that OpenSearch may have guessed does not count as a change, or a new key in a document would stop a cutover to `dynamic: false`. So a field that is added by hand after `start`, to a dynamic index and just as a guess would be, is not noticed either.
+## Later: guesses, and the way back
+At first a field that OpenSearch may have guessed did not count, so that a new key in a document would not stop a cutover to `dynamic: false`. But a `float` that is added by hand looks like a guess, and the new layout then guesses `long` from a first value of 3.
+Now it counts unless the plan maps it, or the new layout declares that new fields may differ. Two dynamic layouts get the same documents, and usually the same fields, so the plain rebuild needs no declaration.
+To ask whether any document has the field would have spared that, but misses one that was added by hand and then used.
+
+A rollback now takes back the carried kinds of settings, where they differ from those that the layout was made with. Fields stay behind, since the old layout's documents would not be indexed by them, and so does a pipeline, which may use those.
+A refusal, as a move's rollback has, was not built: it would hold up the way back from a bad layout for a changed limit.

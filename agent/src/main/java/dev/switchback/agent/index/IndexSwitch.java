@@ -8,6 +8,7 @@ import dev.switchback.protocol.Route;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexOrders;
 import dev.switchback.stores.api.Feed;
+import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -22,9 +23,12 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The part of an index's orders that concerns no one shard: which layout searches use, and which are dropped. */
 final class IndexSwitch {
+    private static final Logger LOG = LoggerFactory.getLogger(IndexSwitch.class);
 
     private static final Duration PATIENCE = Duration.ofSeconds(10);
     private static final Duration FIRST_HOLD = Duration.ofMillis(300);
@@ -155,6 +159,8 @@ final class IndexSwitch {
             index.store().obstacleToCutover(target).ifPresent(obstacle -> {
                 throw new ProblemException(Problem.refused(List.of(obstacle)));
             });
+        } else if (leaving != null && leaving.id().value() > target.id().value()) {
+            passSettingsBack(leaving, target);
         }
         // Before the close too, which shortens the hold, and closes nothing if the target is down.
         long began = System.nanoTime();
@@ -183,6 +189,15 @@ final class IndexSwitch {
                 // At its own epoch, because the next try will open the target at the wanted one.
                 fence.open(turn.getAsLong(), new Route(before.epoch(), previous));
             }
+        }
+    }
+
+    /** Nothing may stop a rollback. */
+    private void passSettingsBack(IndexLayout leaving, IndexLayout target) {
+        try {
+            index.store().passSettingsBack(leaving, target);
+        } catch (StoreException e) {
+            LOG.warn("{} goes without the settings of {}: {}", target.concreteIndex(), leaving.concreteIndex(), e.getMessage());
         }
     }
 

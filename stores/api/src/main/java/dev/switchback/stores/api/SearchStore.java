@@ -283,6 +283,9 @@ public interface SearchStore {
     /** For a later layout than the serving one. Names the settings and mappings that the serving one alone has been given. */
     Optional<Blocker> obstacleToCutover(IndexLayout layout);
 
+    /** Before a rollback: gives the old layout the settings of searches that the team has given only the one that serves. */
+    void passSettingsBack(IndexLayout leaving, IndexLayout old);
+
     /** Its aliases go to the serving layout, as they do at {@link #leave}. One that does not fit there is kept, and fails. */
     void drop(IndexLayout layout);
 

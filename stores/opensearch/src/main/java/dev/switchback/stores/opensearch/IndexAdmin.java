@@ -172,11 +172,11 @@ final class IndexAdmin {
     }
 
     void set(String name, String setting, @Nullable String value) {
-        change(
-                        "PUT",
-                        Call.path(name, "/_settings"),
-                        Reply.JSON.createObjectNode().put(setting, value).toString())
-                .requireAcknowledged();
+        set(name, Reply.JSON.createObjectNode().put(setting, value));
+    }
+
+    void set(String name, ObjectNode settings) {
+        change("PUT", Call.path(name, "/_settings"), settings.toString()).requireAcknowledged();
     }
 
     void drop(IndexLayout layout) {

@@ -18,13 +18,16 @@ final class IndexTraits {
                     + "|plugins\\.|opendistro\\.|search\\.default_pipeline|check_pending_flush|merge_on_flush).*");
 
     private static final Set<String> HOLD_FIELDS = Set.of("properties", "fields", "derived");
+    private static final Set<String> HOLD_OBJECTS = Set.of("object", "nested");
 
     /**
+     * @param field whose type or parameter it is, or empty
      * @param mayBeGuessed OpenSearch may have made it for a document, and so would make it wherever that document goes
      * @param templatedField if a template may have made it along with a field, that field's own trait
      */
     record Trait(
             String name,
+            String field,
             String value,
             boolean mayBeGuessed,
             @Nullable Trait templatedField) {
@@ -50,7 +53,7 @@ final class IndexTraits {
         hasTemplates = !templates.isEmpty() || index.path("mappings").has("dynamic_date_formats");
         index.path("settings").forEachEntry((name, value) -> {
             if (!OF_ITS_OWN.matcher(name).matches()) {
-                add(name, value, false, null);
+                add(name, "", value, false, null);
             }
         });
         addMapping("", index.path("mappings"), true, false, null);
@@ -66,6 +69,17 @@ final class IndexTraits {
 
     boolean has(Trait trait) {
         return valueOf(trait.name()).filter(trait.value()::equals).isPresent();
+    }
+
+    /** Whether it says what becomes of this field: by its type, or by one that holds it and maps no fields of its own. */
+    boolean decides(String field) {
+        int dot = field.lastIndexOf('.');
+        return valueOf("the field " + field).isPresent() || (dot > 0 && holdsNoFields(field.substring(0, dot)));
+    }
+
+    private boolean holdsNoFields(String field) {
+        return valueOf("the enabled of " + field).filter("false"::equals).isPresent()
+                || (decides(field) && !HOLD_OBJECTS.contains(valueOf("the field " + field).orElse("")));
     }
 
     private void addMapping(
@@ -85,7 +99,7 @@ final class IndexTraits {
                         String path = field.isEmpty() ? name : field + "." + name;
                         Trait own = isGuess && hasTemplates && inner.has("type")
                                 ? new Trait(
-                                        "the field " + path, inner.path("type").asString(), true, null)
+                                        "the field " + path, path, inner.path("type").asString(), true, null)
                                 : null;
                         addMapping(path, inner, guesses, isGuess, parameter.equals("fields") ? templated : own);
                     }
@@ -93,13 +107,13 @@ final class IndexTraits {
             } else if (field.isEmpty()) {
                 // _meta is a team's note, and changes no search.
                 if (!parameter.equals("_meta")) {
-                    add("the mappings' " + parameter, value, false, null);
+                    add("the mappings' " + parameter, "", value, false, null);
                 }
             } else if (parameter.equals("type")) {
-                add("the field " + field, value, mayBeGuessed, templated);
+                add("the field " + field, field, value, mayBeGuessed, templated);
             } else {
                 boolean isOfGuess = mayBeGuessed && (parameter.equals("ignore_above") && value.asInt(0) == 256);
-                add("the " + parameter + " of " + field, value, isOfGuess, templated);
+                add("the " + parameter + " of " + field, field, value, isOfGuess, templated);
             }
         });
     }
@@ -108,9 +122,9 @@ final class IndexTraits {
         return GUESSED_TYPES.contains(type) || templates.contains('"' + type + '"');
     }
 
-    private void add(String name, JsonNode value, boolean mayBeGuessed, @Nullable Trait templated) {
+    private void add(String name, String field, JsonNode value, boolean mayBeGuessed, @Nullable Trait templated) {
         byName.put(
                 name,
-                new Trait(name, value.isValueNode() ? value.asString() : value.toString(), mayBeGuessed, templated));
+                new Trait(name, field, value.isValueNode() ? value.asString() : value.toString(), mayBeGuessed, templated));
     }
 }

@@ -255,6 +255,16 @@ final class OpenSearchStore implements SearchStore {
     }
 
     @Override
+    public void passSettingsBack(IndexLayout leaving, IndexLayout old) {
+        List<IndexAdmin.Held> layouts = indexes.layouts(old.plan().index());
+        UserAliases.find(layouts, leaving)
+                .map(ServingDefinition::new)
+                .flatMap(from -> UserAliases.find(layouts, old).map(to -> from.settingsOwedTo(to, leaving)))
+                .filter(owed -> !owed.isEmpty())
+                .ifPresent(owed -> indexes.set(old.concreteIndex(), owed));
+    }
+
+    @Override
     public void drop(IndexLayout layout) {
         shutter(layout).removeSide(layout);
         if (aliases(layout).rescue(layout)) {

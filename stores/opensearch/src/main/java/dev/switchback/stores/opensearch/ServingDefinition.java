@@ -7,10 +7,13 @@ import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexPlan;
 import dev.switchback.stores.opensearch.IndexAdmin.Held;
 import dev.switchback.stores.opensearch.IndexTraits.Trait;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -19,11 +22,15 @@ import tools.jackson.databind.node.ObjectNode;
 
 /**
  * What the serving layout is like now, which its team may have changed since any plan was written. A rebuild carries the settings that
- * limit or steer searches, and its plan names every other difference. A change after its start stops its cutover.
+ * limit or steer searches, and its plan names every other difference. A change after its start stops its cutover, and a
+ * rollback takes such settings back.
  */
 record ServingDefinition(Held serving) {
     private static final Pattern CARRIED = Pattern.compile(
             "index\\.(max_|query\\.|query_string\\.|highlight\\.|analyze\\.|knn\\.(algo_param|advanced)\\.|mapping\\.[a-z_]+\\.limit).*");
+
+    /** In the new layout's mappings. Nothing tells a field that was added by hand from one that OpenSearch has guessed. */
+    private static final String GUESSES_MAY_DIFFER = "new fields may differ";
 
     private static final int MOST_NAMED = 40;
     private static final int LONGEST_VALUE = 80;
@@ -43,11 +50,11 @@ record ServingDefinition(Held serving) {
     }
 
     IndexDesign.Predecessor asPredecessor(JsonNode plannedSettings) {
-        Set<String> given = new HashSet<>();
-        addNames("", plannedSettings, given);
+        Map<String, JsonNode> given = new HashMap<>();
+        addValues("", plannedSettings, given);
         ObjectNode carried = Reply.JSON.createObjectNode();
         serving.index().path("settings").forEachEntry((name, value) -> {
-            if (CARRIED.matcher(name).matches() && !given.contains(name)) {
+            if (CARRIED.matcher(name).matches() && !given.containsKey(name)) {
                 carried.set(name, value);
             }
         });
@@ -56,9 +63,11 @@ record ServingDefinition(Held serving) {
     }
 
     /** A setting may be spelled flat or nested, with its prefix or without. */
-    private static void addNames(String name, JsonNode settings, Set<String> names) {
-        names.add(name.startsWith("index.") ? name : "index." + name);
-        settings.forEachEntry((key, value) -> addNames(name.isEmpty() ? key : name + "." + key, value, names));
+    private static void addValues(String name, JsonNode settings, Map<String, JsonNode> values) {
+        if (!settings.isObject()) {
+            values.put(name.startsWith("index.") ? name : "index." + name, settings);
+        }
+        settings.forEachEntry((key, value) -> addValues(name.isEmpty() ? key : name + "." + key, value, values));
     }
 
     /** For a plan, whose index has been made and given a sample. */
@@ -99,8 +108,13 @@ record ServingDefinition(Held serving) {
         }
         IndexTraits now = traits();
         IndexTraits next = new IndexTraits(held.index());
-        List<String> changes =
-                predecessor == null ? uncarried(layout.plan(), next) : changesSince(predecessor, now, next);
+        boolean isDeclared =
+                held.index().at("/mappings/_meta/switchback").asString("").equals(GUESSES_MAY_DIFFER);
+        IndexTraits planned = new IndexTraits(
+                Reply.JSON.createObjectNode().set("mappings", IndexAdmin.object(layout.plan().mappings())));
+        List<String> changes = predecessor == null
+                ? uncarried(layout.plan(), next)
+                : changesSince(predecessor, now, next, guess -> isDeclared || planned.decides(guess.field()));
         return changes.isEmpty()
                 ? Optional.empty()
                 : Optional.of(Blocker.of(
@@ -108,7 +122,46 @@ record ServingDefinition(Held serving) {
                         "searches would lose what was done to " + serving.name() + ", and not to " + held.name() + ": "
                                 + listed(changes),
                         "do the same to " + held.name()
-                                + "; or run rollback --all, and start again with a plan that has what you want"));
+                                + "; or run rollback --all, and start again with a plan that has what you want"
+                                + (isDeclared ? "" : orDeclare(held))));
+    }
+
+    private static String orDeclare(Held held) {
+        return "; for fields that documents have brought, and that you can do without, PUT /" + held.name()
+                + "/_mapping {\"_meta\":{\"switchback\":\"" + GUESSES_MAY_DIFFER + "\"}}";
+    }
+
+    /**
+     * For a rollback from this layout: the settings of searches that it has been given since it was made, with null for one that was reset.
+     * The old layout keeps any that was changed there too.
+     */
+    ObjectNode settingsOwedTo(Held old, IndexLayout own) {
+        ObjectNode owed = Reply.JSON.createObjectNode();
+        IndexDesign.Predecessor predecessor = own.design().predecessor();
+        if (predecessor == null) {
+            return owed;
+        }
+        Map<String, JsonNode> made = new HashMap<>();
+        addValues("", settingsOf(own.plan(), own.design()), made);
+        JsonNode now = serving.index().path("settings");
+        IndexTraits ofOld = new IndexTraits(old.index());
+        Set<String> changedInOld = ofOld.all().stream()
+                .filter(trait -> !predecessor.traits().contains(trait.hash()))
+                .map(Trait::name)
+                .collect(Collectors.toSet());
+        Stream.concat(made.keySet().stream(), now.propertyNames().stream())
+                .filter(name -> CARRIED.matcher(name).matches() && !changedInOld.contains(name))
+                .filter(name -> !textsOf(now.path(name)).equals(textsOf(made.getOrDefault(name, owed.nullNode()))))
+                .forEach(name -> owed.set(name, now.get(name)));
+        return owed;
+    }
+
+    /** The cluster gives every value back as text. */
+    private static List<String> textsOf(JsonNode setting) {
+        return (setting.isContainer() ? setting.valueStream() : Stream.of(setting))
+                .filter(value -> value.isValueNode() && !value.isNull())
+                .map(JsonNode::asString)
+                .toList();
     }
 
     /** Of a rebuild that 0.6 began, nobody knows what its plan has left out on purpose. */
@@ -122,11 +175,12 @@ record ServingDefinition(Held serving) {
                 .toList();
     }
 
-    private static List<String> changesSince(IndexDesign.Predecessor predecessor, IndexTraits now, IndexTraits next) {
+    private static List<String> changesSince(IndexDesign.Predecessor predecessor, IndexTraits now, IndexTraits next, Predicate<Trait> mayDiffer) {
         Set<Integer> before = new HashSet<>(predecessor.traits());
         JsonNode carried = IndexAdmin.object(predecessor.carriedSettings());
         Stream<String> made = now.all().stream()
-                .filter(trait -> !before.contains(trait.hash()) && !trait.mayBeGuessedSince(before) && !next.has(trait))
+                .filter(trait -> !before.contains(trait.hash()) && !next.has(trait))
+                .filter(trait -> !(trait.mayBeGuessedSince(before) && mayDiffer.test(trait)))
                 .map(ServingDefinition::inWords);
         Stream<String> reset = next.all().stream()
                 .filter(trait -> carried.has(trait.name())

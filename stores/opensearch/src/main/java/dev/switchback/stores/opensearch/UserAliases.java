@@ -308,7 +308,7 @@ record UserAliases(Cluster cluster, IndexAdmin indexes, IndexPlan plan) {
         return layouts.stream().filter(layout -> layout.has(plan.alias())).findFirst();
     }
 
-    private static Optional<Held> find(List<Held> layouts, IndexLayout layout) {
+    static Optional<Held> find(List<Held> layouts, IndexLayout layout) {
         return layouts.stream()
                 .filter(held -> held.id() == layout.id().value() && held.name().equals(layout.concreteIndex()))
                 .findFirst();

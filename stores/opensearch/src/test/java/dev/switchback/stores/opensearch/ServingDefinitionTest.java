@@ -25,6 +25,8 @@ class ServingDefinitionTest extends OnAServer {
     private static final String RAW_NAME =
             "{'properties':{'name':{'type':'text','fields':{'raw':{'type':'keyword'}}}}}";
 
+    private static final String DECLARATION = "{'_meta':{'switchback':'new fields may differ'}}";
+
     private IndexLayout serving;
     private List<String> notes;
 
@@ -92,13 +94,33 @@ class ServingDefinitionTest extends OnAServer {
     }
 
     @Test
-    void neitherAGuessedFieldNorAChangeOfTheNewLayoutStopsIt() {
+    void soDoesAFieldThatLooksLikeAGuessAndThatTheNewLayoutHasGuessedOtherwise() {
+        IndexLayout layout = rebuilt("{}", "{'properties':{'remark':{'type':'keyword'}}}");
+        for (IndexLayout each : List.of(serving, layout)) {
+            store.write(each, WriteAliases.FIRST, List.of(document("1", 1, "{'remark':'planned','size':{'cm':3}}")));
+        }
+        assertThat(store.obstacleToCutover(layout)).isEmpty();
+
+        behind.call("PUT", "/lamps-1/_mapping", "{'properties':{'price':{'type':'float'}}}");
+        assertThat(store.obstacleToCutover(layout).orElseThrow().message()).contains("price");
+
+        store.write(layout, WriteAliases.FIRST, List.of(document("2", 1, "{'price':3}")));
+        assertThat(store.obstacleToCutover(layout).orElseThrow().message()).contains("price");
+    }
+
+    @Test
+    void neitherAGuessedFieldThatIsDeclaredToDifferNorAChangeOfTheNewLayoutStopsIt() {
         IndexLayout layout = rebuilt("{}", "{'dynamic':false}");
 
         store.write(serving, WriteAliases.FIRST, List.of(document("1", 1, "{'remark':'new','size':{'cm':3}}")));
         behind.call("PUT", "/lamps-2/_settings", "{'index.number_of_replicas':0}");
+        assertThat(store.obstacleToCutover(layout).orElseThrow().next()).contains(DECLARATION.replace('\'', '"'));
 
+        behind.call("PUT", "/lamps-2/_mapping", DECLARATION);
         assertThat(store.obstacleToCutover(layout)).isEmpty();
+
+        behind.call("PUT", "/lamps-1/_mapping", RAW_NAME);
+        assertThat(store.obstacleToCutover(layout)).isPresent();
     }
 
     @Test
@@ -107,12 +129,33 @@ class ServingDefinitionTest extends OnAServer {
                 + "'mapping':{'type':'text','analyzer':'%s','fields':{'%1$s':{'type':'keyword'}}}}}]}";
         behind.call("PUT", "/lamps-1/_mapping", templates.formatted("simple"));
         IndexLayout layout = rebuilt("{}", templates.formatted("whitespace"));
+        behind.call("PUT", "/lamps-2/_mapping", DECLARATION);
 
         for (IndexLayout each : List.of(serving, layout)) {
             store.write(each, WriteAliases.FIRST, List.of(document("1", 1, "{'attrs':{'size':'large'}}")));
         }
 
         assertThat(store.obstacleToCutover(layout)).isEmpty();
+    }
+
+    @Test
+    void aRollbackTakesBackTheSettingsThatOnlyTheNewLayoutWasGivenSinceItWasMade() {
+        behind.call("PUT", "/lamps-1/_settings", LIVE);
+        IndexLayout layout = rebuilt("{'max_terms_count':7}", MAPPINGS);
+        pointAlias(store, layout);
+        behind.call("PUT", "/lamps-1/_settings", "{'index.max_regex_length':11}");
+        behind.call("PUT", "/lamps/_settings", """
+                {'index.max_result_window':70000,'index.query.default_field':null,'index.max_regex_length':12,'index.max_script_fields':5}""");
+
+        store.passSettingsBack(layout, serving);
+
+        JsonNode settings =
+                behind.call("GET", "/lamps-1/_settings?flat_settings=true", "").at("/lamps-1/settings");
+        assertThat(settings.propertyStream()
+                        .filter(each -> each.getKey().matches("index\\.(max_|query).*"))
+                        .map(each -> each.getKey() + "=" + each.getValue().asString()))
+                .containsExactlyInAnyOrder(
+                        "index.max_result_window=70000", "index.max_regex_length=11", "index.max_script_fields=5");
     }
 
     @Test
