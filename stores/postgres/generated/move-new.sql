@@ -2368,6 +2368,10 @@ BEGIN
     RAISE object_not_in_prerequisite_state USING MESSAGE = 'switchback: this database takes part in a move',
       HINT = 'To end the move, run switchback rollback --all.';
   END IF;
+  -- The sequences of a store that does not serve rest far ahead.
+  IF true AND NOT "switchbackfn_leave_requests".draws() THEN
+    PERFORM "switchbackfn_leave_requests".draw_from_note('{}');
+  END IF;
   FOREACH _statement IN ARRAY
     (SELECT CASE WHEN is_old THEN structures::json ->> 'unguard_old' ELSE format('SELECT %s.give_last_rules()', '"switchbackfn_leave_requests"') END FROM "switchbackmv_leave_requests".move)
     || ARRAY['-- Those that a move has given the tables whose own keys do not order their rows.
@@ -4928,6 +4932,14 @@ BEGIN
 UNION ALL (SELECT t.* FROM "switchbackmv_leave_requests".misfits t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."k1", t."k2") > (_after."k1", _after."k2")  AND link = _link)
 UNION ALL (SELECT t.* FROM "switchbackmv_leave_requests".misfits t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."k1", t."k2") <= (_upto."k1", _upto."k2")  AND link = _link)
 UNION ALL (SELECT t.* FROM "switchbackmv_leave_requests".misfits t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL  AND link = _link)) m;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.moves_beside() RETURNS SETOF text
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN QUERY SELECT substr(nspname, length('switchbackfn_') + 1) FROM pg_proc p JOIN pg_namespace n ON n.oid = p.pronamespace
+WHERE p.proname = 'keep_riders' AND starts_with(nspname, 'switchbackfn_') AND n.oid <> '"switchbackfn_leave_requests"'::regnamespace;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.must_prepare(_wrote_own_tables boolean) RETURNS boolean
@@ -11753,7 +11765,7 @@ CREATE FUNCTION switchbackfn_leave_requests.with_other_moves(_link integer, _par
 DECLARE
   _halves "switchbackfn_leave_requests".parcel[];
 BEGIN
-  IF _parcel.size IS NULL OR NOT EXISTS (SELECT FROM "switchbackfn_leave_requests".other_moves()) THEN
+  IF _parcel.size IS NULL OR NOT EXISTS (SELECT FROM "switchbackfn_leave_requests".moves_beside()) THEN
     RETURN _parcel;
   END IF;
   _halves := ARRAY(
@@ -11761,7 +11773,10 @@ BEGIN
     FROM "switchbackfn_leave_requests".parts_in_other_moves(ARRAY(
       SELECT DISTINCT e.xid FROM unnest(_parcel.keys::"switchbackfn_leave_requests".key[]) k,
         LATERAL (SELECT xid FROM "switchbackmv_leave_requests".outbox t WHERE link = _link AND t."k1" = k.k1 AND t."k2" = k.k2 AND xid + 0 <> 0 OFFSET 0) e)) other,
-      "switchbackfn_leave_requests".unsettled_parts(ARRAY[other.writer]) own);
+      "switchbackfn_leave_requests".unsettled_parts(ARRAY[other.writer]) own
+    UNION ALL
+    SELECT "switchbackfn_leave_requests".rider_of(jsonb_build_object('unasked_move', dataset)) FROM "switchbackfn_leave_requests".moves_beside() dataset
+    WHERE _parcel.size > 0 AND quote_ident('switchbackfn_' || dataset) NOT IN (SELECT "switchbackfn_leave_requests".other_moves()));
   IF _halves <> '{}' THEN
     _parcel.settled := "switchbackfn_leave_requests".riding(_link, "switchbackfn_leave_requests".parcels_of((_parcel.settled::"switchbackfn_leave_requests".riders).parcels) || _halves, false);
   END IF;
