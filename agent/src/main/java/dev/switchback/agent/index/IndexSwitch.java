@@ -197,7 +197,11 @@ final class IndexSwitch {
         try {
             index.store().passSettingsBack(leaving, target);
         } catch (StoreException e) {
-            LOG.warn("{} goes without the settings of {}: {}", target.concreteIndex(), leaving.concreteIndex(), e.getMessage());
+            LOG.warn(
+                    "{} goes without the settings of {}: {}",
+                    target.concreteIndex(),
+                    leaving.concreteIndex(),
+                    e.getMessage());
         }
     }
 

@@ -37,9 +37,13 @@ class SearchAliasesIT extends SearchScenario {
                 .contains("senior", "grade");
         openSearch.call("DELETE", "/staff_v7/_alias/senior", "");
         awaitRestAt(Phase.WINDOW);
-        openSearch.call("PUT", "/staff/_settings", "{\"index.max_result_window\": 30000, \"index.max_script_fields\": 5}");
+        openSearch.call(
+                "PUT", "/staff/_settings", "{\"index.max_result_window\": 30000, \"index.max_script_fields\": 5}");
         operator.run("rollback", migration, "--wait");
-        assertThat(openSearch.call("GET", "/staff_v7/_settings", "").findPath("max_script_fields").asInt())
+        assertThat(openSearch
+                        .call("GET", "/staff_v7/_settings", "")
+                        .findPath("max_script_fields")
+                        .asInt())
                 .isEqualTo(5);
         openSearch.call("PUT", "/staff_v7/_settings", "{\"index.max_result_window\": 30000}");
         await("both have it again", () -> !isBlockedBySetting());

@@ -79,7 +79,8 @@ final class IndexTraits {
 
     private boolean holdsNoFields(String field) {
         return valueOf("the enabled of " + field).filter("false"::equals).isPresent()
-                || (decides(field) && !HOLD_OBJECTS.contains(valueOf("the field " + field).orElse("")));
+                || (decides(field)
+                        && !HOLD_OBJECTS.contains(valueOf("the field " + field).orElse("")));
     }
 
     private void addMapping(
@@ -99,7 +100,11 @@ final class IndexTraits {
                         String path = field.isEmpty() ? name : field + "." + name;
                         Trait own = isGuess && hasTemplates && inner.has("type")
                                 ? new Trait(
-                                        "the field " + path, path, inner.path("type").asString(), true, null)
+                                        "the field " + path,
+                                        path,
+                                        inner.path("type").asString(),
+                                        true,
+                                        null)
                                 : null;
                         addMapping(path, inner, guesses, isGuess, parameter.equals("fields") ? templated : own);
                     }
@@ -125,6 +130,11 @@ final class IndexTraits {
     private void add(String name, String field, JsonNode value, boolean mayBeGuessed, @Nullable Trait templated) {
         byName.put(
                 name,
-                new Trait(name, field, value.isValueNode() ? value.asString() : value.toString(), mayBeGuessed, templated));
+                new Trait(
+                        name,
+                        field,
+                        value.isValueNode() ? value.asString() : value.toString(),
+                        mayBeGuessed,
+                        templated));
     }
 }

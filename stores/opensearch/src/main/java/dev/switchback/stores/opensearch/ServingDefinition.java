@@ -110,8 +110,9 @@ record ServingDefinition(Held serving) {
         IndexTraits next = new IndexTraits(held.index());
         boolean isDeclared =
                 held.index().at("/mappings/_meta/switchback").asString("").equals(GUESSES_MAY_DIFFER);
-        IndexTraits planned = new IndexTraits(
-                Reply.JSON.createObjectNode().set("mappings", IndexAdmin.object(layout.plan().mappings())));
+        IndexTraits planned = new IndexTraits(Reply.JSON
+                .createObjectNode()
+                .set("mappings", IndexAdmin.object(layout.plan().mappings())));
         List<String> changes = predecessor == null
                 ? uncarried(layout.plan(), next)
                 : changesSince(predecessor, now, next, guess -> isDeclared || planned.decides(guess.field()));
@@ -127,8 +128,8 @@ record ServingDefinition(Held serving) {
     }
 
     private static String orDeclare(Held held) {
-        return "; for fields that documents have brought, and that you can do without, PUT /" + held.name()
-                + "/_mapping {\"_meta\":{\"switchback\":\"" + GUESSES_MAY_DIFFER + "\"}}";
+        return "; for fields that documents have brought, and that you can do without, set _meta.switchback in the mappings of "
+                + held.name() + " to '" + GUESSES_MAY_DIFFER + "'";
     }
 
     /**
@@ -175,7 +176,8 @@ record ServingDefinition(Held serving) {
                 .toList();
     }
 
-    private static List<String> changesSince(IndexDesign.Predecessor predecessor, IndexTraits now, IndexTraits next, Predicate<Trait> mayDiffer) {
+    private static List<String> changesSince(
+            IndexDesign.Predecessor predecessor, IndexTraits now, IndexTraits next, Predicate<Trait> mayDiffer) {
         Set<Integer> before = new HashSet<>(predecessor.traits());
         JsonNode carried = IndexAdmin.object(predecessor.carriedSettings());
         Stream<String> made = now.all().stream()

@@ -114,7 +114,8 @@ class ServingDefinitionTest extends OnAServer {
 
         store.write(serving, WriteAliases.FIRST, List.of(document("1", 1, "{'remark':'new','size':{'cm':3}}")));
         behind.call("PUT", "/lamps-2/_settings", "{'index.number_of_replicas':0}");
-        assertThat(store.obstacleToCutover(layout).orElseThrow().next()).contains(DECLARATION.replace('\'', '"'));
+        assertThat(store.obstacleToCutover(layout).orElseThrow().next())
+                .contains("_meta.switchback", "'new fields may differ'");
 
         behind.call("PUT", "/lamps-2/_mapping", DECLARATION);
         assertThat(store.obstacleToCutover(layout)).isEmpty();

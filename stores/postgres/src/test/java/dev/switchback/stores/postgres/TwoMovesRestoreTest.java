@@ -85,7 +85,8 @@ class TwoMovesRestoreTest {
         savings.startAgent().awaitEntries(0);
         savings.stopAgent();
         Database.Backup beforeTheRole = wallets.backUp(wallets.old);
-        wallets.old.alterAsSuperuser("ALTER SCHEMA switchbackfn_savings OWNER TO application; GRANT USAGE ON SCHEMA switchbackfn_savings TO PUBLIC");
+        wallets.old.alterAsSuperuser(
+                "ALTER SCHEMA switchbackfn_savings OWNER TO application; GRANT USAGE ON SCHEMA switchbackfn_savings TO PUBLIC");
         wallets.old.write(TRANSFER);
         wallets.awaitEntries(0);
         wallets.forgetTheOldRun();
