@@ -42,6 +42,7 @@ the way past the hold lost more than the hold had saved. `--accept-disks` runs t
 So the controllers note the old tables' fingerprint once it has changed during a copy, and only a disk with another one is held. A dump changes the fingerprint too, so after such a change every dump is held.
 
 **The witness** could not be made exact. Only a write that waits for a third party could, and a detach may not wait. So it is deleted, and such a disk needs `start` even if nothing was written.
+The outside check `loss-held-disk-not-refilled` asks that such a disk open unaided, and so fails.
 
 ## What it does not see
 - Writes of the last second or so before both stores are lost, since no mark covers them. Closing that needs a third copy of each write, or an operator after every power cut.

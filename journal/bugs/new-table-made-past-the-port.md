@@ -58,6 +58,7 @@ Giving a large table the row trigger without reading it was rejected: the text w
 The counts of writes could not stand in for `newcomers_written`, since they arrive late and include refused inserts.
 
 A table that is made directly in the new store after cutover gets the guard alone, since the port already refuses to write it.
+At first a rollback left the rows that it came with in silence. They now count as [left behind](rollback-left-settings-behind.md), so a plain rollback is refused until the table is dropped or declared to stay (`andTheRowsThatItCameWithStandAgainstARollback`).
 
 It costs one more round trip in each look at a group's old store, and a transaction for each table that is tended. Five cases of `NewcomerTablesTest` cover it, from `whatIsWrittenOnlyPastThePortGetsItsSecondCopyToo` on.
 

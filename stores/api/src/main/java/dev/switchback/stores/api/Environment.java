@@ -71,6 +71,11 @@ public record Environment(String name, Map<String, Trait> traits, Set<String> va
                 .toList();
     }
 
+    public Environment with(List<Trait> more) {
+        return of(name, Stream.concat(traits.values().stream(), more.stream()).toList())
+                .varyingIn(List.copyOf(varying));
+    }
+
     public Environment varyingIn(List<String> subjects) {
         return new Environment(name, traits, Set.copyOf(subjects));
     }

@@ -3,6 +3,7 @@ package dev.switchback.stores.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.switchback.protocol.Blocker;
 import dev.switchback.stores.postgres.sql.Names;
 import java.sql.SQLException;
 import java.util.List;
@@ -306,6 +307,27 @@ class NewcomerTablesTest {
                 .hasMessageContaining("switchback");
         await(rig, next, "SELECT count(*) FROM pg_trigger WHERE tgrelid = 'seed'::regclass", "1");
         assertThatThrownBy(() -> next.write("INSERT INTO seed VALUES (1)")).hasMessageContaining("through the port");
+    }
+
+    @Test
+    void andTheRowsThatItCameWithStandAgainstARollback() throws SQLException {
+        Database next = rig.cutOver().next.getFirst();
+        next.alter("CREATE TABLE blank (n int); CREATE TABLE seed AS SELECT 1 AS n");
+        await(rig, next, "SELECT count(*) FROM pg_trigger WHERE tgname ~ 'newcomer_guard'", "2");
+
+        List<Blocker> leftBehind = rig.awaitFacts(
+                        facts -> !facts.move().leftBehind().isEmpty())
+                .report()
+                .facts()
+                .move()
+                .leftBehind();
+
+        assertThat(leftBehind)
+                .singleElement()
+                .satisfies(
+                        rows -> assertThat(rows.message()).startsWith("the old store lacks the rows of public.seed"));
+        next.alter(leftBehind.getFirst().next().replaceFirst(".*(COMMENT ON)", "$1"));
+        rig.awaitFacts(facts -> facts.move().leftBehind().isEmpty());
     }
 
     @Test

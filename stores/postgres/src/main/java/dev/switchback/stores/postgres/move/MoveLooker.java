@@ -12,6 +12,7 @@ import dev.switchback.stores.api.Standing;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.catalog.DropTarget;
 import dev.switchback.stores.postgres.catalog.DumpAndPublicationRights;
+import dev.switchback.stores.postgres.catalog.Environments;
 import dev.switchback.stores.postgres.catalog.SchemaHistories;
 import dev.switchback.stores.postgres.catalog.Subscriptions;
 import dev.switchback.stores.postgres.codegen.drift.Changes;
@@ -243,9 +244,13 @@ record MoveLooker(DatasetShard datasetShard, Move move, Layout old, MigrationOrd
     private Environment environment(Session session, LookStart start) {
         List<String> tables =
                 session.texts(datasetShard.names().template().fill("SELECT unnest(tables) FROM ${state}.state"));
-        return move.transplant()
-                .environments(tables)
+        Environments described = move.transplant().environments(tables);
+        return described
                 .read(session, move.isOld(), start.zone().ofServer(datasetShard.server()))
+                .with(
+                        described.ofAGroup() && !move.isOld()
+                                ? new NewTables(session, datasetShard.names()).uncarriedRows()
+                                : List.of())
                 .varyingIn(move.transplant().varying());
     }
 

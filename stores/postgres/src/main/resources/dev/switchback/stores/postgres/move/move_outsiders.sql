@@ -176,3 +176,12 @@ END $switchback$;
   IF _writer IS NOT NULL THEN
     PERFORM ${code}.require_only_members();
   END IF;
+
+-- name: guarded
+-- The new tables that a look has guarded, but for those that may stay behind. Forced row security may hide every row.
+SELECT (pg_identify_object('pg_class'::regclass, tgrelid, 0)).identity AS name, row_security_active(tgrelid) AS hides_rows
+FROM pg_trigger g
+WHERE tgfoid = to_regproc(${moveName} || '.newcomer_guarded') AND tgname = 'switchback_newcomer_guard_' || tgrelid
+  AND strpos(concat(obj_description(tgrelid, 'pg_class')), 'switchback: stays') = 0
+  AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = g.tgrelid AND tgname ~ 'switchback_(?!newcomer_)')
+ORDER BY 1
