@@ -32,7 +32,7 @@
 - name: late-open
   rule: A late opening does nothing
   file: postgres/move/move_fences.sql
-  text: '(epoch, authority) < (_epochs[bucket + 1], true) AND'
+  text: '(epoch, authority) < (_epochs[slice + 1], true) AND'
   replacement: ''
   model: {file: MemoryFences.java, text: 'if (behind && ', replacement: 'if ('}
 - name: split-copy

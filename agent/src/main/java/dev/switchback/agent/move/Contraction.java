@@ -31,7 +31,7 @@ record Contraction(StorePair own, DatasetOrders dataset, LockAttempt attempt) {
         if (served) {
             own.drain(own.next());
         }
-        try (Fences.Hold held = own.next().fences().hold(locks)) {
+        try (Fences.Hold held = own.next().fences().holdForContract(locks)) {
             if (served) {
                 own.drain(own.next());
             }
@@ -46,6 +46,7 @@ record Contraction(StorePair own, DatasetOrders dataset, LockAttempt attempt) {
             return false;
         }
         List<StorePair> links = new ArrayList<>();
+        List<Fences.Notice> notices = new ArrayList<>();
         try {
             int perShard = dataset.slicing().linksPerShard();
             int first = own.link() / perShard * perShard;
@@ -60,6 +61,7 @@ record Contraction(StorePair own, DatasetOrders dataset, LockAttempt attempt) {
                             null);
                 }
             }
+            links.forEach(link -> notices.add(link.next().fences().announce()));
             // While both stores are still written.
             own.old().side().outlastReaders(attempt);
             List<StorePair> beingServed =
@@ -67,6 +69,7 @@ record Contraction(StorePair own, DatasetOrders dataset, LockAttempt attempt) {
             withdrawUnderHolds(beingServed);
             return beingServed.contains(own) && !ordersOf(own).readmit();
         } finally {
+            notices.forEach(Fences.Notice::close);
             links.stream().filter(link -> link.link() != own.link()).forEach(StorePair::retire);
         }
     }
@@ -78,7 +81,7 @@ record Contraction(StorePair own, DatasetOrders dataset, LockAttempt attempt) {
         Map<StorePair, Fences.Hold> holds = new LinkedHashMap<>();
         try {
             for (StorePair link : links) {
-                holds.put(link, link.next().fences().hold(attempt));
+                holds.put(link, link.next().fences().holdForContract(attempt));
             }
             for (Map.Entry<StorePair, Fences.Hold> held : holds.entrySet()) {
                 // A lost commit gets the old store's word, and every later write meets its rules in the new store.

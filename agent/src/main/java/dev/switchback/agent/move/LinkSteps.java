@@ -76,8 +76,17 @@ final class LinkSteps {
         MigrationOrders.Stage stage = Ordered.stage(dataset);
         if (stage == MigrationOrders.Stage.DETACHED) {
             detach();
-            return;
+        } else if (orders.readmit()) {
+            runWithBothStores(stage);
+        } else {
+            try (Fences.Notice _ = old.fences().announce();
+                    Fences.Notice _ = next.fences().announce()) {
+                runWithBothStores(stage);
+            }
         }
+    }
+
+    private void runWithBothStores(MigrationOrders.Stage stage) throws InterruptedException {
         // The new store first, so that one which cannot be reached leaves the old store as it is.
         Standing ofNew = next.fences().read().orElseGet(this::installBoth);
         Standing ofOld = old.installed(dataset, attempt);

@@ -24,6 +24,10 @@ public final class Calls {
                     if (method.getReturnType() == Fences.Hold.class) {
                         return Fences.Hold.none((Fences) proxy);
                     }
+                    // Steps that share a transaction end as if they had come one after the other.
+                    if (method.getReturnType() == Fences.Notice.class) {
+                        return (Fences.Notice) () -> {};
+                    }
                     // No simulated transaction or rule spans links, and no write passes the triggers.
                     if (Set.of("siblings", "loads").contains(method.getName())) {
                         return Optional.empty();

@@ -35,6 +35,25 @@ public interface Fences {
         }
     }
 
+    /** Withdraws what {@link #announce} has said. */
+    interface Notice extends AutoCloseable {
+        @Override
+        void close();
+    }
+
+    /**
+     * Says that this link is preparing a {@link #close} or a {@link #holdForContract}. The server's other links wait a little for it,
+     * so that the application is held up once for all. It does not reach the store.
+     */
+    default Notice announce() {
+        return () -> {};
+    }
+
+    /** As {@link #hold}, and shared with the links that come at the same time. It ends once each has contracted or let go. */
+    default Hold holdForContract(LockAttempt attempt) {
+        return hold(attempt);
+    }
+
     /** For a step whose first half, in the other store, would stop traffic if this store's half then had to wait. */
     Hold hold(LockAttempt attempt);
 

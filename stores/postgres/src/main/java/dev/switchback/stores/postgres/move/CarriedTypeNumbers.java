@@ -41,14 +41,12 @@ record CarriedTypeNumbers(PostgresSide to) {
             }
             Map<String, Long> own = session.records(template.render(QUERIES + "types"), Type.class).stream()
                     .collect(Collectors.toMap(Type::name, Type::number));
-            session.begin("");
-            for (TypeNumbering.Stored each : numberings) {
-                session.texts(
-                        template.render(QUERIES + "keep"),
-                        Json.MAPPER.writeValueAsString(each.origin()),
-                        Json.text(byOwnNumber(new TypeNumbering(each.numbers()), theirs, own)));
-            }
-            session.commit("");
+            session.texts(
+                    template.render(QUERIES + "keep"),
+                    Json.text(numberings.stream()
+                            .map(each -> new TypeNumbering.Stored(
+                                    each.origin(), byOwnNumber(new TypeNumbering(each.numbers()), theirs, own)))
+                            .toList()));
         }
     }
 

@@ -10,15 +10,22 @@ import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.CodeVersion;
 import dev.switchback.stores.postgres.model.Move;
+import dev.switchback.stores.postgres.move.JointSteps.Part;
 import dev.switchback.stores.postgres.move.schema.LateKeys;
 import dev.switchback.stores.postgres.shard.DatasetShard;
 import dev.switchback.stores.postgres.shard.LateRules;
 import dev.switchback.stores.postgres.shard.OwedValues;
 import dev.switchback.stores.postgres.sql.Sql;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Calls the functions of move_fences.sql and the statements of move_suspension.sql, on the sessions that traffic keeps warm, since clients wait for each step. */
@@ -26,8 +33,14 @@ public final class PostgresFences implements Fences {
     /** How long the other store's half of a step may take, beyond its wait for a lock. A silent agent's hold then lapses. */
     private static final int LONGEST_HALF_MILLIS = 3_000;
 
+    /** More for each link that shares a hold, since their old shards may share processors. */
+    private static final int MILLIS_FOR_A_LINK = 100;
+
     /** Under a hold only our own calls can be in the way, and the other store's half has been taken. */
     private static final int HELD_PATIENCE_MILLIS = 2_000;
+
+    /** The old store keeps its structures through a detach, so only the new one's must be this very layout's. */
+    private static final String IS_THIS_LAYOUT = "is_old OR layout = ?";
 
     private final PostgresSide side;
     private final DatasetShard datasetShard;
@@ -37,13 +50,15 @@ public final class PostgresFences implements Fences {
     private final String standing;
     private final String mirrorEpochs;
     private final @Nullable Session holding;
+    private final @Nullable SharedHold sharedHold;
 
     PostgresFences(PostgresSide side) {
-        this(side, null);
+        this(side, null, null);
     }
 
-    private PostgresFences(PostgresSide side, @Nullable Session holding) {
+    private PostgresFences(PostgresSide side, @Nullable Session holding, @Nullable SharedHold sharedHold) {
         this.holding = holding;
+        this.sharedHold = sharedHold;
         this.side = side;
         this.datasetShard = side.datasetShard();
         this.move = side.move();
@@ -54,14 +69,34 @@ public final class PostgresFences implements Fences {
     }
 
     @Override
+    public Notice announce() {
+        return side.jointSteps().expect(link);
+    }
+
+    @Override
     public Hold hold(LockAttempt attempt) {
+        Session session = beginHold(attempt, LONGEST_HALF_MILLIS);
+        return new Hold(new PostgresFences(side, session, null), session::close);
+    }
+
+    @Override
+    public Hold holdForContract(LockAttempt attempt) {
+        Part own = new Part(link, List.of(), attempt);
+        SharedHold shared = side.jointSteps().holds.join(link, own, parts -> {
+            int halfMillis = Math.min(LONGEST_HALF_MILLIS + (parts.size() - 1) * MILLIS_FOR_A_LINK, 2 * LONGEST_HALF_MILLIS);
+            return new SharedHold(beginHold(Part.mostPatient(parts), halfMillis), parts, side.jointSteps().patience);
+        });
+        return new Hold(new PostgresFences(side, null, shared), () -> shared.leave(own));
+    }
+
+    private Session beginHold(LockAttempt attempt, int halfMillis) {
         Session session = datasetShard.server().foreground();
         try {
             session.begin("")
                     .execute(template.with("waitMs", millis(attempt))
-                            .with("idleMs", millis(attempt) + LONGEST_HALF_MILLIS)
+                            .with("idleMs", millis(attempt) + halfMillis)
                             .render("move/move_fences#hold"));
-            return new Hold(new PostgresFences(side, session), session::close);
+            return session;
         } catch (StoreException e) {
             session.close();
             throw withHolders(e);
@@ -120,7 +155,11 @@ public final class PostgresFences implements Fences {
         if (!move.isOld()) {
             new OwedValues(datasetShard).sendAll(link, side.ending());
         }
-        Standing closed = step("close(?, ?, ?)", millis(attempt), link, values(epochs));
+        Standing closed = jointly(
+                side.jointSteps().closes,
+                new Part(link, epochs, attempt),
+                "close_links(?, ?)",
+                () -> step("close(?, ?, ?)", millis(attempt), link, values(epochs)));
         if (!move.isOld()) {
             // Here and not where the old store opens, since a detach opens it with no word from this one.
             side.peer().server().keepLocksOf(datasetShard.server());
@@ -133,7 +172,10 @@ public final class PostgresFences implements Fences {
         if (!move.isOld() && occasion == Occasion.HANDOFF) {
             datasetShard.server().keepLocksOf(side.peer().server());
         }
-        return step("open(?, ?, ?, ?)", millis(attempt), link, values(epochs), occasion.name());
+        Supplier<Standing> alone = () -> step("open(?, ?, ?, ?)", millis(attempt), link, values(epochs), occasion.name());
+        return occasion == Occasion.HANDOFF
+                ? jointly(side.jointSteps().openings, new Part(link, epochs, attempt), "open_links(?, ?, 'HANDOFF')", alone)
+                : alone.get();
     }
 
     @Override
@@ -199,6 +241,10 @@ public final class PostgresFences implements Fences {
             rules.add(holding, attempt);
             return;
         }
+        if (sharedHold != null) {
+            sharedHold.prepare(session -> rules.add(session, attempt));
+            return;
+        }
         try (Session session = datasetShard.server().foreground()) {
             rules.add(session.begin(""), attempt);
             session.commit("");
@@ -207,7 +253,74 @@ public final class PostgresFences implements Fences {
 
     @Override
     public Standing contract(Epoch epoch, LockAttempt attempt) {
-        return step("contract(?, ?, ?)", millis(attempt), link, epoch.value());
+        if (sharedHold == null) {
+            return step("contract(?, ?, ?)", millis(attempt), link, epoch.value());
+        }
+        Part own = new Part(link, Collections.nCopies(datasetShard.slicing().bucketsPerShard(), epoch), attempt);
+        try {
+            return sharedHold.commit(own, this::contractAll);
+        } catch (StoreException e) {
+            throw withHolders(e);
+        }
+    }
+
+    private Map<Integer, Standing> contractAll(Session held, List<Part> parts) {
+        String code = datasetShard.names().code();
+        if (held.isTrue("SELECT to_regproc(?) IS NOT NULL", code + ".contract_links")) {
+            held.texts("SELECT " + code + ".contract_links(?, ?)", HELD_PATIENCE_MILLIS, Part.epochsBySlice(parts));
+        } else {
+            // An earlier release's functions.
+            parts.forEach(part -> held.texts(
+                    "SELECT " + code + ".contract(?, ?, ?)",
+                    HELD_PATIENCE_MILLIS,
+                    part.link(),
+                    part.epochs().getFirst().value()));
+        }
+        held.commit("");
+        return readAll(held, Part.links(parts));
+    }
+
+    private Standing jointly(
+            Gathering<Part, Map<Integer, Standing>> gathering, Part own, String call, Supplier<Standing> alone) {
+        if (holding != null) {
+            return alone.get();
+        }
+        Map<Integer, Standing> after = gathering.join(
+                link, own, parts -> parts.size() == 1 ? Map.of(link, alone.get()) : stepOfAll(parts, call));
+        return Objects.requireNonNullElseGet(after.get(link), alone);
+    }
+
+    /** A refusal may be for one link's sake, or come from an earlier release's functions. Each link then tries by itself. */
+    private Map<Integer, Standing> stepOfAll(List<Part> parts, String call) {
+        try (Session session = datasetShard.server().foreground()) {
+            session.texts(
+                    "SELECT " + datasetShard.names().code() + "." + call,
+                    millis(Part.mostPatient(parts)),
+                    Part.epochsBySlice(parts));
+            return readAll(session, Part.links(parts));
+        } catch (StoreException e) {
+            return switch (e.kind()) {
+                case CONTENDED, UNREACHABLE, LOST -> throw withHolders(e);
+                case NOT_READY, REJECTED, FAILED -> Map.of();
+            };
+        }
+    }
+
+    private Map<Integer, Standing> readAll(Session session, List<Integer> links) {
+        List<Standing> found = session.records(
+                template.with("link", "ANY (?)").render("move/move_fences#standing") + whereMove(IS_THIS_LAYOUT)
+                        + " ORDER BY l.link",
+                Standing.class,
+                links.stream().mapToInt(Integer::intValue).toArray(),
+                layout());
+        if (found.size() < links.size()) {
+            throw ofAnotherMove();
+        }
+        return IntStream.range(0, links.size()).boxed().collect(Collectors.toMap(links::get, found::get));
+    }
+
+    private static StoreException ofAnotherMove() {
+        return StoreException.notReady("the store holds another move's layout");
     }
 
     private SqlTemplate at(Epoch epoch) {
@@ -228,8 +341,7 @@ public final class PostgresFences implements Fences {
             if (holding != null) {
                 session.commit("");
             }
-            return read(session, "is_old OR layout = ?", layout())
-                    .orElseThrow(() -> StoreException.notReady("the store holds another move's layout"));
+            return read(session, IS_THIS_LAYOUT, layout()).orElseThrow(PostgresFences::ofAnotherMove);
         } catch (StoreException e) {
             throw withHolders(e);
         }
@@ -241,16 +353,13 @@ public final class PostgresFences implements Fences {
                 : failure;
     }
 
-    /** The old store keeps its structures through a detach, so only the new one's must be this very layout's. */
     private Optional<Standing> read(Session session, String isThisMove, Object... parameters) {
-        return session
-                .records(
-                        standing + " AND (SELECT " + isThisMove + " FROM "
-                                + datasetShard.names().move() + ".move)",
-                        Standing.class,
-                        parameters)
-                .stream()
+        return session.records(standing + whereMove(isThisMove), Standing.class, parameters).stream()
                 .findFirst();
+    }
+
+    private String whereMove(String condition) {
+        return " AND (SELECT " + condition + " FROM " + datasetShard.names().move() + ".move)";
     }
 
     private long layout() {

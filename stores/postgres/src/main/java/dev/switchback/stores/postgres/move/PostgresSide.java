@@ -89,6 +89,7 @@ public record PostgresSide(
         DatasetShard peer,
         ServerCalls calls,
         JointInstall jointInstall,
+        JointSteps jointSteps,
         Consumer<DatasetOrders> newShardCheck,
         Consumer<DatasetOrders> orderCheck)
         implements Side {

@@ -37,24 +37,33 @@ BEGIN
   PERFORM ${code}.lock_gate(), ${code}.lock_writers(_wait_ms), ${code}.turn_gate();
 END $switchback$;
 
--- A restart ends every transaction but a prepared one, which may have passed a fence that is no longer valid.
-CREATE FUNCTION ${code}.is_open_below(_link integer, _epochs bigint[]) RETURNS boolean LANGUAGE plpgsql STABLE AS $switchback$
+-- A step may be for several of the server's links. Its epochs are then by slice, with 0 for those that are to stay as they are.
+CREATE FUNCTION ${code}.by_slice(_link integer, _by_bucket bigint[]) RETURNS bigint[] IMMUTABLE
+RETURN array_fill(0::bigint, ARRAY[_link * ${buckets}]) || _by_bucket;
+
+CREATE FUNCTION ${code}.links_in(_epochs bigint[]) RETURNS integer[] LANGUAGE plpgsql IMMUTABLE AS $switchback$
 BEGIN
-  RETURN EXISTS (SELECT FROM ${move}.fences WHERE link = _link AND authority AND epoch < _epochs[bucket + 1]
+  RETURN ARRAY(SELECT DISTINCT (n - 1) / ${buckets} FROM unnest(_epochs) WITH ORDINALITY e(epoch, n) WHERE epoch > 0);
+END $switchback$;
+
+-- A restart ends every transaction but a prepared one, which may have passed a fence that is no longer valid.
+CREATE FUNCTION ${code}.is_open_below(_epochs bigint[]) RETURNS boolean LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  RETURN EXISTS (SELECT FROM ${move}.fences WHERE authority AND epoch < _epochs[slice + 1]
                    AND (${fenceIsValid} OR EXISTS (SELECT FROM pg_prepared_xacts WHERE database = current_database())));
 END $switchback$;
 
 -- For a step that takes slices to these epochs. No transaction of the application's is past a closed fence, so the step waits for
 -- them only if one of the slices is open, and says whether it did. Otherwise the slices may be closed in both stores, and it waits
 -- as long as our own calls may take. It then fails with a code that does not have its agent wait for the application.
-CREATE FUNCTION ${code}.lock_slices(_wait_ms integer, _link integer, _epochs bigint[]) RETURNS boolean LANGUAGE plpgsql AS $switchback$
+CREATE FUNCTION ${code}.lock_slices(_wait_ms integer, _epochs bigint[]) RETURNS boolean LANGUAGE plpgsql AS $switchback$
 BEGIN
   BEGIN
     PERFORM set_config('lock_timeout', '3s', true), pg_advisory_xact_lock_shared(${structureLock});
-    IF NOT ${code}.is_open_below(_link, _epochs) THEN
+    IF NOT ${code}.is_open_below(_epochs) THEN
       PERFORM pg_advisory_xact_lock(${carrierLock});
       -- Another agent may have opened one meanwhile.
-      IF NOT ${code}.is_open_below(_link, _epochs) THEN
+      IF NOT ${code}.is_open_below(_epochs) THEN
         RETURN false;
       END IF;
     END IF;
@@ -67,7 +76,7 @@ END $switchback$;
 
 CREATE FUNCTION ${code}.lock_every_slice(_wait_ms integer, _link integer, _epoch bigint) RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
-  PERFORM ${code}.lock_slices(_wait_ms, _link, array_fill(_epoch, ARRAY[${buckets}]));
+  PERFORM ${code}.lock_slices(_wait_ms, ${code}.by_slice(_link, array_fill(_epoch, ARRAY[${buckets}])));
 END $switchback$;
 
 -- The only way for a fence to become valid. It takes only the run that the controllers named, and says if it did.
@@ -169,29 +178,36 @@ BEGIN
   END IF;
 END $switchback$;
 
--- _epochs has one element for each bucket, 0 for those that are to stay as they are.
-CREATE FUNCTION ${code}.close(_wait_ms integer, _link integer, _epochs bigint[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+CREATE FUNCTION ${code}.close_links(_wait_ms integer, _epochs bigint[]) RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
-  _was_open boolean;
+  _links integer[] := ${code}.links_in(_epochs);
+  _was_open boolean := ${code}.lock_slices(_wait_ms, _epochs);
 BEGIN
-  _was_open := ${code}.lock_slices(_wait_ms, _link, _epochs);
   IF _was_open AND NOT ${isOld} THEN
-    PERFORM ${code}.require_no_late_load(_link);
+    PERFORM ${code}.require_no_late_load(_links);
   END IF;
   -- So that no handoff overtakes a value. The new store must seal what it sends, and has done that beforehand.
   IF _was_open AND ${code}.owes() THEN
     IF ${isOld} THEN
-      PERFORM ${code}.send_owed(_link, NULL);
-    ELSIF ${code}.owed_of(_link, 1) <> '{}' THEN
+      PERFORM ${code}.send_owed(link, NULL) FROM unnest(_links) link;
+    ELSIF EXISTS (SELECT FROM unnest(_links) link WHERE ${code}.owed_of(link, 1) <> '{}') THEN
       RAISE SQLSTATE 'SB503' USING MESSAGE = 'the values of an added column have yet to reach the old store';
     END IF;
   END IF;
-  UPDATE ${code}.valid_fences SET epoch = _epochs[bucket + 1], authority = false
-  WHERE link = _link AND epoch < _epochs[bucket + 1] AND NOT alone;
-  IF FOUND THEN
-    PERFORM ${code}.note_blocks_opened(_link);
-    UPDATE ${move}.refreshes SET unsure = true WHERE ${isOld};
+  WITH closed AS (
+    UPDATE ${code}.valid_fences SET epoch = _epochs[slice + 1], authority = false
+    WHERE epoch < _epochs[slice + 1] AND NOT alone RETURNING link)
+  SELECT array_agg(DISTINCT link) INTO _links FROM closed;
+  IF _links IS NOT NULL AND ${isOld} THEN
+    PERFORM ${code}.note_blocks_opened(link) FROM unnest(_links) link;
+    UPDATE ${move}.refreshes SET unsure = true;
   END IF;
+END $switchback$;
+
+-- The calls for one link take an epoch for each bucket. An earlier release's functions have only those.
+CREATE FUNCTION ${code}.close(_wait_ms integer, _link integer, _epochs bigint[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  PERFORM ${code}.close_links(_wait_ms, ${code}.by_slice(_link, _epochs));
 END $switchback$;
 
 CREATE FUNCTION ${code}.holds_every_record(_link integer) RETURNS boolean LANGUAGE plpgsql STABLE AS $switchback$
@@ -199,46 +215,59 @@ BEGIN
   RETURN (SELECT bool_and(copied) FROM ${move}.ranges WHERE link = _link) IS TRUE AND NOT EXISTS (SELECT FROM ${move}.misfits WHERE link = _link);
 END $switchback$;
 
-CREATE FUNCTION ${code}.is_verified(_link integer) RETURNS boolean LANGUAGE plpgsql STABLE AS $switchback$
+CREATE FUNCTION ${code}.verified_among(_links integer[]) RETURNS integer[] LANGUAGE plpgsql STABLE AS $switchback$
 BEGIN
-  RETURN (SELECT built FROM ${move}.move) AND (SELECT verdict_fingerprint LIKE ${code}.fingerprint() || '%' FROM ${move}.links WHERE link = _link) IS TRUE
-     AND ${code}.shape() = '' AND NOT EXISTS (SELECT FROM ${move}.differences WHERE link = _link);
+  RETURN ARRAY(
+    SELECT link FROM ${move}.links l
+    WHERE (SELECT built AND ${code}.shape() = '' FROM ${move}.move) AND link = ANY (_links)
+      AND verdict_fingerprint LIKE (SELECT ${code}.fingerprint() || '%') AND NOT EXISTS (SELECT FROM ${move}.differences d WHERE d.link = l.link));
 END $switchback$;
 
--- A new store that is not fit declines, for good at this epoch, which is what allows the old store to open in its place.
-CREATE FUNCTION ${code}.open(_wait_ms integer, _link integer, _epochs bigint[], _occasion text) RETURNS void LANGUAGE plpgsql AS $switchback$
+-- A new store that is not fit for a link declines, for good at this epoch, which is what allows the old store to open in its place.
+CREATE FUNCTION ${code}.open_links(_wait_ms integer, _epochs bigint[], _occasion text) RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
+  _links integer[] := ${code}.links_in(_epochs);
   -- Asked before the lock, so that writers do not wait for it.
-  _fit boolean := ${isOld} OR _occasion <> 'HANDOFF' OR ${code}.is_verified(_link);
+  _fit integer[] := CASE WHEN ${isOld} OR _occasion <> 'HANDOFF' THEN _links ELSE ${code}.verified_among(_links) END;
+  _opened integer[];
 BEGIN
-  PERFORM ${code}.lock_slices(_wait_ms, _link, _epochs);
+  PERFORM ${code}.lock_slices(_wait_ms, _epochs);
   IF ${hasSequences} AND EXISTS (SELECT FROM ${move}.links WHERE doubt) THEN
     RAISE SQLSTATE 'SB425' USING MESSAGE = 'its sequences wait until every shard that it is linked with has been reconciled';
   END IF;
-  _fit := _fit AND (${isOld} OR ${code}.holds_every_record(_link));
+  _fit := ARRAY(SELECT link FROM unnest(_fit) link WHERE ${isOld} OR ${code}.holds_every_record(link));
   -- Its keys and unique rules span the links. They would refuse what another is still sending, or pass a write that clashes with it.
-  IF _fit AND (_occasion = 'READMIT' OR _occasion = 'CONTRACT' AND EXISTS (TABLE ${code}.late_keys)) THEN
-    PERFORM ${code}.refuse_for_other_links() FROM ${move}.links WHERE doubt AND link <> _link;
+  IF _occasion = 'READMIT' OR _occasion = 'CONTRACT' AND EXISTS (TABLE ${code}.late_keys) THEN
+    PERFORM ${code}.refuse_for_other_links() FROM ${move}.links WHERE doubt AND link <> ANY (_fit);
   END IF;
-  IF NOT _fit AND _occasion = 'CONTRACT' THEN
+  IF _occasion = 'CONTRACT' AND NOT _fit @> _links THEN
     RAISE SQLSTATE 'SB409' USING MESSAGE = 'the new store no longer holds every record, so nothing was dropped';
   END IF;
-  UPDATE ${code}.valid_fences
-  SET epoch = _epochs[bucket + 1], authority = _fit,
-      stamp = CASE WHEN _fit THEN _epochs[bucket + 1] ELSE stamp END, declined = CASE WHEN _fit THEN declined ELSE _epochs[bucket + 1] END
-  WHERE link = _link AND (epoch, authority) < (_epochs[bucket + 1], true) AND declined < _epochs[bucket + 1] AND NOT alone
-    AND NOT (SELECT reconciling FROM ${move}.links WHERE link = _link);
-  IF NOT FOUND THEN
+  WITH changed AS (
+    UPDATE ${code}.valid_fences
+    SET epoch = _epochs[slice + 1], authority = link = ANY (_fit),
+        stamp = CASE WHEN link = ANY (_fit) THEN _epochs[slice + 1] ELSE stamp END,
+        declined = CASE WHEN link = ANY (_fit) THEN declined ELSE _epochs[slice + 1] END
+    WHERE (epoch, authority) < (_epochs[slice + 1], true) AND declined < _epochs[slice + 1] AND NOT alone
+      AND link IN (SELECT link FROM ${move}.links WHERE NOT reconciling)
+    RETURNING link, authority)
+  SELECT array_agg(DISTINCT link) INTO _opened FROM changed WHERE authority;
+  IF _opened IS NULL THEN
     RETURN;
   END IF;
-  PERFORM ${code}.give_keys() WHERE _fit AND NOT ${isOld};
-  PERFORM ${code}.begin_drawing(_link) WHERE _fit;
+  PERFORM ${code}.give_keys() WHERE NOT ${isOld};
+  PERFORM ${code}.begin_drawing(link) FROM unnest(_opened) link;
   -- The old store may be behind by then, so it must never be the mirror again.
   IF _occasion = 'CONTRACT' THEN
-    PERFORM ${code}.serve_alone(_link, _epochs[1]);
+    PERFORM ${code}.serve_alone(link, _epochs[link * ${buckets} + 1]) FROM unnest(_opened) link;
   ELSIF ${isOld} THEN
     UPDATE ${move}.refreshes SET unsure = false WHERE unsure;
   END IF;
+END $switchback$;
+
+CREATE FUNCTION ${code}.open(_wait_ms integer, _link integer, _epochs bigint[], _occasion text) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  PERFORM ${code}.open_links(_wait_ms, ${code}.by_slice(_link, _epochs), _occasion);
 END $switchback$;
 
 CREATE FUNCTION ${code}.serve_alone(_link integer, _epoch bigint) RETURNS void LANGUAGE plpgsql AS $switchback$
@@ -260,12 +289,19 @@ BEGIN
   END IF;
 END $switchback$;
 
-CREATE FUNCTION ${code}.contract(_wait_ms integer, _link integer, _epoch bigint) RETURNS void LANGUAGE plpgsql AS $switchback$
+CREATE FUNCTION ${code}.contract_links(_wait_ms integer, _epochs bigint[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _links integer[] := ${code}.links_in(_epochs);
 BEGIN
   PERFORM ${code}.lock_fences(_wait_ms);
-  IF (SELECT bool_and(authority AND NOT alone AND epoch <= _epoch) FROM ${code}.valid_fences WHERE link = _link) THEN
-    PERFORM ${code}.serve_alone(_link, _epoch);
-  END IF;
+  _links := ARRAY(SELECT link FROM ${code}.valid_fences WHERE link = ANY (_links)
+                  GROUP BY link HAVING bool_and(authority AND NOT alone AND epoch <= _epochs[slice + 1]));
+  PERFORM ${code}.serve_alone(link, _epochs[link * ${buckets} + 1]) FROM unnest(_links) link;
+END $switchback$;
+
+CREATE FUNCTION ${code}.contract(_wait_ms integer, _link integer, _epoch bigint) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  PERFORM ${code}.contract_links(_wait_ms, ${code}.by_slice(_link, array_fill(_epoch, ARRAY[${buckets}])));
 END $switchback$;
 
 -- A snapshot from before a fence's change cannot write. But routed calls wait for that change, so a long reader must not hold it up.

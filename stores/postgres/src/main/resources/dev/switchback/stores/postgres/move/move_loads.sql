@@ -12,20 +12,20 @@ INSERT INTO ${code}.loads_presumed SELECT true WHERE ${wasUnwatched};
 -- The loads that were uncarried when an agent last looked, before it closed a link that was serving at this epoch.
 CREATE TABLE ${code}.loads_seen (link integer PRIMARY KEY, epoch bigint NOT NULL, mark text);
 
--- In the transaction that closes the link. Its agent then comes again, and carries that one too.
-CREATE FUNCTION ${code}.require_no_late_load(_link integer) RETURNS void LANGUAGE plpgsql SET jit = off AS $switchback$
+-- In the transaction that closes the links. Their agent then comes again, and carries that one too.
+CREATE FUNCTION ${code}.require_no_late_load(_links integer[]) RETURNS void LANGUAGE plpgsql SET jit = off AS $switchback$
 DECLARE
-  _seen text;
+  _seen ${code}.loads_seen[] := ARRAY(
+    SELECT s FROM ${code}.loads_seen s
+    WHERE link = ANY (_links) AND epoch = (SELECT max(epoch) FROM ${move}.fences f WHERE f.link = s.link AND authority));
 BEGIN
-  SELECT mark INTO _seen FROM ${code}.loads_seen
-  WHERE link = _link AND epoch = (SELECT max(epoch) FROM ${move}.fences WHERE link = _link AND authority);
-  IF NOT FOUND THEN
+  IF cardinality(_seen) = 0 THEN
     RETURN;
   END IF;
   -- In this order, and in a snapshot each, since one may commit in between.
   PERFORM FROM (${openLoads}) o;
   IF NOT FOUND THEN
-    PERFORM FROM (${uncarried}) u WHERE link = _link AND mark IS DISTINCT FROM _seen;
+    PERFORM FROM (${uncarried}) u JOIN unnest(_seen) s USING (link) WHERE u.mark IS DISTINCT FROM s.mark;
   END IF;
   IF FOUND THEN
     RAISE SQLSTATE 'SB503' USING MESSAGE = 'a load with our triggers off has just begun';

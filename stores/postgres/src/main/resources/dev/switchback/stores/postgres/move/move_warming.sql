@@ -20,7 +20,7 @@ BEGIN
   END IF;
   -- Any of these sessions may be the one that opens the store, while the other store is closed.
   IF NOT ${isOld} THEN
-    PERFORM ${code}.is_verified(_link), ${code}.holds_every_record(_link), ${code}.has_written_own_tables();
+    PERFORM ${code}.verified_among(ARRAY[_link]), ${code}.holds_every_record(_link), ${code}.has_written_own_tables();
     -- A transaction that has written nothing has nothing to seal.
     PERFORM ${code}.has_orphan(_link), ${code}.hold_written('{}'), ${code}.close_guard(),
             ${code}.pack(_link, _keys, NULL), ${code}.seal(${code}.gaps(_link), NULL);
