@@ -1,5 +1,6 @@
 package dev.switchback.router.port;
 
+import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.access.Token;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.PortRequest;
@@ -7,14 +8,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The questions about a link that are the same for all of its sessions. None of them fails. */
 final class LinkQuestions {
     private final PortFleet cluster;
     private final SharedCalls<Boolean> calls = new SharedCalls<>();
-    private final Map<PortRequest, CompletableFuture<?>> looks = new ConcurrentHashMap<>();
-    private final Map<LinkOf, Pass> passes = new ConcurrentHashMap<>();
+    private final Map<Object, CompletableFuture<?>> underWay = new ConcurrentHashMap<>();
+    private final Map<NewShard, Pass> passes = new ConcurrentHashMap<>();
+
+    /** Its links share one pass. */
+    record NewShard(String dataset, int number) {}
 
     /** A new store that is built again has another. */
     private record Pass(String digest, String secret) {}
@@ -36,36 +41,48 @@ final class LinkQuestions {
     }
 
     /** Takes in the routes as the stores have them, since the controllers hear of a handoff later, and may be down. */
-    CompletableFuture<?> learnRoutes(String dataset, int link) {
-        if (!passes.containsKey(new LinkOf(dataset, link))) {
-            // If this is a cutover, the sessions would otherwise have to enter the new store twice.
-            var _ = once(new PortRequest(dataset, link, List.of(), new PortRequest.Pass()));
+    CompletableFuture<?> learnRoutes(NewShard shard, int link) {
+        expectCutover(shard, link);
+        PortRequest request = new PortRequest(shard.dataset(), link, List.of(), new PortRequest.Routes());
+        return once(request, request, _ -> {});
+    }
+
+    /** Without its pass, the sessions would have to enter the new store again and again. */
+    void expectCutover(NewShard shard, int link) {
+        if (!passes.containsKey(shard)) {
+            askForPass(shard, link, List.of());
         }
-        return once(new PortRequest(dataset, link, List.of(), new PortRequest.Routes()));
     }
 
     /** Null until an agent has given it, which this asks one to do. */
     @Nullable
-    String pass(String dataset, GateEntry.LinkState link, @Nullable String digest) {
-        Pass known = passes.get(new LinkOf(dataset, link.link()));
+    String pass(NewShard shard, GateEntry.LinkState link, @Nullable String digest) {
+        Pass known = passes.get(shard);
         if (known != null && known.digest().equals(digest)) {
             return known.secret();
         }
-        var _ = once(new PortRequest(dataset, link.link(), link.epochs(), new PortRequest.Pass()));
+        askForPass(shard, link.link(), link.epochs());
         return null;
     }
 
-    private CompletableFuture<?> once(PortRequest request) {
+    private void askForPass(NewShard shard, int link, List<Epoch> epochs) {
+        var _ = once(shard, new PortRequest(shard.dataset(), link, epochs, new PortRequest.Pass()), reply -> {
+            if (reply instanceof DataReply.Pass(String secret)) {
+                passes.put(shard, new Pass(Token.hashOf(secret), secret));
+            }
+        });
+    }
+
+    /** Asks nothing while a question on that subject is under way. {@code taking} gets null if no reply came. */
+    private CompletableFuture<?> once(Object subject, PortRequest request, Consumer<@Nullable DataReply> taking) {
         CompletableFuture<Void> own = new CompletableFuture<>();
-        CompletableFuture<?> underWay = looks.putIfAbsent(request, own);
-        if (underWay != null) {
-            return underWay;
+        CompletableFuture<?> earlier = underWay.putIfAbsent(subject, own);
+        if (earlier != null) {
+            return earlier;
         }
         var _ = cluster.ask(request).whenComplete((reply, _) -> {
-            if (reply instanceof DataReply.Pass(String secret)) {
-                passes.put(new LinkOf(request.dataset(), request.link()), new Pass(Token.hashOf(secret), secret));
-            }
-            looks.remove(request);
+            taking.accept(reply);
+            underWay.remove(subject);
             own.complete(null);
         });
         return own;

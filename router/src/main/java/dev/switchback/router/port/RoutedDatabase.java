@@ -60,11 +60,16 @@ record RoutedDatabase(DatabaseName name, RoutedDatabases.Shared shared) implemen
     }
 
     @Override
+    public List<String> warmingSql() {
+        return List.of(new StoreCalls(dataset()).warm());
+    }
+
+    @Override
     public CompletableFuture<?> foundClosed(Destination tried) {
         DatasetRoutes routes = shared.cluster().routes().datasets().get(dataset());
         CompletableFuture<?> news = routes == null || routes.slicing().target() == null
                 ? new CompletableFuture<>()
-                : shared.questions().learnRoutes(dataset(), links(routes).getFirst());
+                : shared.questions().learnRoutes(newShardOf(routes, links(routes).getFirst()), links(routes).getFirst());
         return news.thenCompose(_ -> leadsTo(tried)
                         ? new CompletableFuture<>()
                                 .completeOnTimeout(true, SHORTEST_PAUSE_MILLIS, TimeUnit.MILLISECONDS)
@@ -112,8 +117,22 @@ record RoutedDatabase(DatabaseName name, RoutedDatabases.Shared shared) implemen
                 links.stream().filter(link -> !link.alone()).toList();
         String pass = admission.old() || mirrored.isEmpty()
                 ? ""
-                : shared.questions().pass(dataset(), mirrored.getFirst(), admission.passDigest());
+                : shared.questions().pass(newShardOf(routes, mirrored.getFirst().link()), mirrored.getFirst(), admission.passDigest());
         return pass == null ? null : new RoutedEntry(name, store.server(), admission, mirrored, pass, shared);
+    }
+
+    /** Has what its sessions will need in the new store fetched ahead. */
+    void expectCutover() {
+        DatasetRoutes routes = routesIn(shared.cluster().routes());
+        int link = links(routes).getFirst();
+        shared.questions().expectCutover(newShardOf(routes, link), link);
+    }
+
+    /** Routes that know of no move cannot tell, and the link then stands for its shard. */
+    private LinkQuestions.NewShard newShardOf(DatasetRoutes routes, int link) {
+        return new LinkQuestions.NewShard(
+                dataset(),
+                routes.slicing().target() == null ? link : routes.slicing().link(link).to());
     }
 
     /** None if one is not valid. Routes that know of no move, as just before and after one, can only mean all of the server's. */

@@ -39,8 +39,8 @@ public final class RoutedDatabases implements Databases {
         return database;
     }
 
-    /** Where a cutover would take the sessions of this name. Empty outside a move, or if that is not one server. */
-    Optional<Destination> inNewStore(String name) {
+    /** Gets ready for a cutover, and says where it would take the sessions of this name. Empty outside a move, or if that is not one server. */
+    Optional<Destination> expectCutover(String name) {
         DatasetRoutes routes = shared.cluster()
                 .routes()
                 .datasets()
@@ -48,8 +48,12 @@ public final class RoutedDatabases implements Databases {
         try {
             return Optional.ofNullable(routes)
                     .filter(known -> known.slicing().target() != null)
-                    .map(moving -> named(name + "." + moving.layouts().getLast().store())
-                            .destination());
+                    .map(moving -> {
+                        RoutedDatabase inNewStore = RoutedDatabase.named(name + "." + moving.layouts().getLast().store(), shared);
+                        Destination destination = inNewStore.destination();
+                        inNewStore.expectCutover();
+                        return destination;
+                    });
         } catch (SqlRefusal _) {
             return Optional.empty();
         }

@@ -53,7 +53,7 @@ public record SessionCensus(RoutedDatabases databases, Supplier<List<SessionFact
 
     private CompletableFuture<Optional<String>> attempt(Login login) {
         return databases
-                .inNewStore(login.database())
+                .expectCutover(login.database())
                 .map(other -> logins.attempt(login.role(), login.database(), other)
                         .completeOnTimeout(
                                 Optional.of(other.name() + " did not answer"), LOGIN_WAIT_SECONDS, TimeUnit.SECONDS))

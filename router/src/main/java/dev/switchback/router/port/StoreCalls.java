@@ -10,6 +10,10 @@ record StoreCalls(String dataset) {
         return "SELECT * FROM " + function("enter('" + store + "', " + shard + ")");
     }
 
+    String warm() {
+        return "SELECT " + function("warm()");
+    }
+
     String unsettled(List<Integer> links) {
         return ofLinks("unsettled", links);
     }

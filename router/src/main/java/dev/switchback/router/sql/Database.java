@@ -28,4 +28,9 @@ public interface Database {
     /** Reads the row that {@link Destination#enterSql} gave. Null if the store is not open to this name. Throws {@link SqlRefusal} if waiting would not help. */
     @Nullable
     Entry entered(Destination store, List<@Nullable String> row);
+
+    /** Statements that spare a session's first writes in a move's new store their planning. They may fail. */
+    default List<String> warmingSql() {
+        return List.of();
+    }
 }

@@ -176,7 +176,7 @@ final class ServerSeat implements Upstream.Listener, StoreSearch.Host {
 
     /** Logs in to the store that a cutover is about to lead to. Tells why it could not, if it could not. */
     void expect(Destination other, Consumer<Optional<Diagnostic>> then) {
-        spare.open(other, login, this, then);
+        spare.open(other, database.warmingSql(), login, this, then);
     }
 
     boolean hasSpareAt(Destination other) {

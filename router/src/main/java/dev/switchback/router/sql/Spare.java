@@ -4,6 +4,7 @@ import dev.switchback.pgwire.Diagnostic;
 import dev.switchback.pgwire.Wire;
 import io.netty.util.concurrent.Future;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +34,7 @@ final class Spare {
     }
 
     /** Tells why it could not log in, if it could not. */
-    void open(Destination store, StoreLogin login, Upstream.Listener listener, Consumer<Optional<Diagnostic>> then) {
+    void open(Destination store, List<String> warming, StoreLogin login, Upstream.Listener listener, Consumer<Optional<Diagnostic>> then) {
         login.connect(
                 store,
                 listener,
@@ -44,8 +45,9 @@ final class Spare {
                         return;
                     }
                     keep(store, server, true);
-                    // Its answer does not matter. The backend compiles it, and fills its caches.
+                    // The answers do not matter. The backend compiles what they call, and fills its caches.
                     server.run(Wire.encoded(store.enterSql()));
+                    warming.forEach(sql -> server.run(Wire.encoded(sql)));
                     server.whenQuiet(() -> {});
                     server.flush();
                     then.accept(Optional.empty());

@@ -244,6 +244,18 @@ class RoutedDatabasesTest {
     }
 
     @Test
+    void aServersPassIsFetchedOnceBeforeItsCutover() {
+        cluster.slicing = FakeCluster.slicing(2).towards(FakeCluster.slicing(1));
+
+        Stream.of("orders.0of2", "orders.1of2").forEach(databases::expectCutover);
+        cluster.answer(new DataReply.Pass(pass));
+
+        cluster.links = List.of(servedBy(NEW), servedBy(NEW));
+        assertThat(enter("orders.1of2", false, true, true).sealPass()).isEqualTo("secret");
+        assertThat(cluster.calls).isEmpty();
+    }
+
+    @Test
     void aLandingIsRefusedOnlyIfItCertainlyDidNotHappen() {
         cluster.links = List.of(servedBy(NEW), servedBy(NEW));
         assertThat(enter("orders.0of2", false, true)).isNull();

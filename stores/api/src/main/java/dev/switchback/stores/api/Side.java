@@ -90,7 +90,7 @@ public interface Side {
     /** Readies the session that will send and land records. This only saves time, so it never fails. */
     void warmCourier();
 
-    /** The same for this many sessions that will serve clients. It takes those that may be serving them now. */
+    /** The same for up to this many sessions that will serve clients. It takes those that may be serving them now, one at a time. */
     void warmTraffic(int sessions);
 
     /** Before it serves in the other store's place: the SQL port is to show each type by the number that it has been shown by there. */

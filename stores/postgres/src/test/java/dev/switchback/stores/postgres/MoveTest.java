@@ -120,7 +120,10 @@ class MoveTest {
         List<String> before = adopt(OWN_KEY).start().fill().old.rowsOf(TABLES);
         SqlTemplate template = Names.of(Fixtures.DATASET).template();
         for (Database store : List.of(rig.old, rig.next.getFirst())) {
-            store.alter(template.fill("BEGIN; SELECT ${code}.warm_traffic(0), ${code}.warm_courier(0)"));
+            store.alter(template.fill("BEGIN; SELECT ${sql}.warm()"));
+            assertThat(store.texts("SELECT locktype FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'advisory'"))
+                    .isEmpty();
+            store.alter(template.fill("SELECT ${code}.warm_traffic(0), ${code}.warm_courier(0)"));
             assertThat(
                             store.texts(
                                     "SELECT relname FROM pg_stat_xact_user_tables WHERE n_tup_ins + n_tup_upd + n_tup_del > 0 AND schemaname <> 'public'"))

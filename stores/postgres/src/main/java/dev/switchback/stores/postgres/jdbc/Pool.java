@@ -52,6 +52,10 @@ final class Pool implements AutoCloseable {
         source.getHikariConfigMXBean().setMaximumPoolSize(turns.size());
     }
 
+    int openConnections() {
+        return source.getHikariPoolMXBean().getTotalConnections();
+    }
+
     Connection connection() throws SQLException {
         HikariDataSource asked = source;
         try {

@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
 public final class Server implements AutoCloseable {
     private static final String DEFAULT_PORT = "5432";
     private static final String LARGEST_REPLY = "15percent";
-    private static final int FOREGROUND_CONNECTIONS = 12;
+    static final int FOREGROUND_CONNECTIONS = 12;
     static final int READING_CONNECTIONS = 2;
     private static final int BACKGROUND_CONNECTIONS = 16;
     private static final int COURIER_CONNECTIONS = 8;
@@ -269,6 +269,11 @@ public final class Server implements AutoCloseable {
 
     public Standbys standbys() {
         return standbys;
+    }
+
+    /** The pool opens one only when all are busy, so this tells how many the traffic has needed lately. */
+    public int openForegroundSessions() {
+        return foreground.openConnections();
     }
 
     public Warming warming() {

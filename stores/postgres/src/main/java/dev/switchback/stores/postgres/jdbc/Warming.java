@@ -2,9 +2,12 @@ package dev.switchback.stores.postgres.jdbc;
 
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.sql.Names;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,6 +22,9 @@ public final class Warming {
     /** Its rounds and its glances overlap, and the pool may lend either session to either. */
     private static final int SESSIONS_OF_A_COURIER = 2;
 
+    /** The pool keeps some for the links that it serves already. */
+    private static final int MOST_SESSIONS = Server.FOREGROUND_CONNECTIONS - 2;
+
     private final Map<Names, Long> warmedAtNanos = new HashMap<>();
 
     /** Links take turns, or between them they would borrow the whole pool. */
@@ -31,21 +37,37 @@ public final class Warming {
         Long last = warmedAtNanos.get(names);
         if (last == null || System.nanoTime() - last > LASTS.toNanos()) {
             String call = names.template().fill("SELECT ${code}.warm_traffic(?)");
-            warm(server::foreground, call, link, sessions);
+            warm(server::foreground, call, link, Math.min(sessions, MOST_SESSIONS));
             warm(server::asking, call, link, Math.min(sessions, Server.READING_CONNECTIONS));
             warmedAtNanos.put(names, System.nanoTime());
         }
     }
 
-    /** One at a time, to leave the processors to the clients. Each stays borrowed, or the pool would lend it again. */
+    /** One at a time, to leave the processors and the other sessions to the clients. */
     private static void warm(Supplier<Session> pool, String call, int link, int sessions) {
-        try (Session session = pool.get()) {
-            session.texts(call, link);
-            if (sessions > 1 && !session.isPooled()) {
-                warm(pool, call, link, sessions - 1);
+        Set<Integer> warm = new HashSet<>();
+        try {
+            while (warm.size() < sessions) {
+                try (Session session = borrowCold(pool, warm)) {
+                    session.texts(call, link);
+                    if (session.isPooled()) {
+                        return;
+                    }
+                }
             }
-        } catch (StoreException e) {
+        } catch (StoreException | SQLException e) {
             LOG.debug("a session stays cold", e);
+        }
+    }
+
+    /** The pool lends the warm ones first, so they are held until it has come to another. That one is added to them. */
+    private static Session borrowCold(Supplier<Session> pool, Set<Integer> warm) throws SQLException {
+        Session session = pool.get();
+        if (warm.add(session.processId())) {
+            return session;
+        }
+        try (session) {
+            return borrowCold(pool, warm);
         }
     }
 }

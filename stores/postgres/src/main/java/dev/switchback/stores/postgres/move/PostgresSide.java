@@ -29,6 +29,7 @@ import dev.switchback.stores.postgres.catalog.WholeDatabase;
 import dev.switchback.stores.postgres.codegen.drift.Facts;
 import dev.switchback.stores.postgres.codegen.record.Keyless;
 import dev.switchback.stores.postgres.jdbc.CommitMode;
+import dev.switchback.stores.postgres.jdbc.Server;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Alteration;
 import dev.switchback.stores.postgres.model.CodeVersion;
@@ -279,7 +280,10 @@ public record PostgresSide(
 
     @Override
     public void warmTraffic(int sessions) {
-        datasetShard.server().warming().traffic(datasetShard.server(), datasetShard.names(), link, sessions);
+        Server server = datasetShard.server();
+        // The old store's have been taking the landings, so it has as many as the load needs. Those would wait for a further login.
+        int needed = move.isOld() ? Math.clamp(server.openForegroundSessions(), 1, sessions) : sessions;
+        server.warming().traffic(server, datasetShard.names(), link, needed);
     }
 
     @Override

@@ -2,6 +2,32 @@
 -- milliseconds. These go through that before any client waits for it. They change nothing, and so fire no trigger of the user's.
 
 -- name: functions
+-- A transaction that has written nothing has nothing to seal.
+CREATE FUNCTION ${code}.warm_sealing(_link integer, _keys ${code}.key[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  PERFORM ${code}.has_written_own_tables(), ${code}.has_orphan(_link), ${code}.hold_written('{}'), ${code}.close_guard(),
+          ${code}.pack(_link, _keys, NULL), ${code}.seal(${code}.gaps(_link), NULL);
+END $switchback$;
+
+-- For the port's spare session in the new store. Any role may call it, so it ends in a refusal, which takes its locks away.
+CREATE OR REPLACE FUNCTION ${sql}.warm() RETURNS void LANGUAGE plpgsql SECURITY DEFINER ${pinned} SET lock_timeout = '100ms' AS $switchback$
+DECLARE
+  _link integer;
+  _keys ${code}.key[];
+BEGIN
+  IF ${isOld} OR pg_current_xact_id_if_assigned() IS NOT NULL THEN
+    RETURN;
+  END IF;
+  PERFORM pg_advisory_xact_lock_shared(${structureLock}), ${code}.require_no_rewrite(tables, false) FROM ${state}.state;
+  _link := (SELECT min(link) FROM ${move}.links);
+  _keys := ${code}.keys_between(NULL, NULL, 1);
+  PERFORM ${code}.warm_sealing(_link, _keys), ${code}.read_out(_keys), ${code}.bump('{}', 1), ${code}.written_catalog();
+  PERFORM ${code}.enter_slices(false, '{}');
+EXCEPTION WHEN SQLSTATE 'SB421' THEN
+  NULL;
+END $switchback$;
+GRANT EXECUTE ON FUNCTION ${sql}.warm TO PUBLIC;
+
 -- No fence is at a negative epoch, so the write is turned away as stale.
 CREATE FUNCTION ${code}.warm_traffic(_link integer) RETURNS void LANGUAGE plpgsql ${pinned} SET lock_timeout = '100ms' AS $switchback$
 DECLARE
@@ -20,10 +46,7 @@ BEGIN
   END IF;
   -- Any of these sessions may be the one that opens the store, while the other store is closed.
   IF NOT ${isOld} THEN
-    PERFORM ${code}.verified_among(ARRAY[_link]), ${code}.holds_every_record(_link), ${code}.has_written_own_tables();
-    -- A transaction that has written nothing has nothing to seal.
-    PERFORM ${code}.has_orphan(_link), ${code}.hold_written('{}'), ${code}.close_guard(),
-            ${code}.pack(_link, _keys, NULL), ${code}.seal(${code}.gaps(_link), NULL);
+    PERFORM ${code}.verified_among(ARRAY[_link]), ${code}.holds_every_record(_link), ${code}.warm_sealing(_link, _keys);
   END IF;
   -- Last, because these bring their own lock_timeout.
   IF ${hasRecordApi} AND (_records[1]).${firstKeyField} IS NOT NULL THEN
