@@ -49,7 +49,6 @@ import dev.switchback.stores.postgres.model.Expansion;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.model.Moving;
-import dev.switchback.stores.postgres.move.JointSteps;
 import dev.switchback.stores.postgres.move.PostgresSide;
 import dev.switchback.stores.postgres.move.ServerCalls;
 import dev.switchback.stores.postgres.move.recovery.LastWrites;
@@ -98,7 +97,6 @@ public final class PostgresDriver implements StoreDriver {
     private volatile PortClaims claims = _ -> PortBackends.NONE;
     private final Map<String, Server> servers = new ConcurrentHashMap<>();
     private final Map<List<Object>, ServerCalls> calls = new ConcurrentHashMap<>();
-    private final Map<Server, JointSteps> jointSteps = new ConcurrentHashMap<>();
     private final ChangePollers pulses = new ChangePollers();
 
     @Override
@@ -424,7 +422,6 @@ public final class PostgresDriver implements StoreDriver {
                         List.of(datasetShard.server(), move.ownLinks()),
                         _ -> new ServerCalls(move.ownLinks().size())),
                 new JointInstall(),
-                jointSteps.computeIfAbsent(datasetShard.server(), _ -> new JointSteps()),
                 later -> newStoreCheck(later).ofLink(ends.from(), ends.to()),
                 later -> newStoreCheck(later).ofOrder(ends.from(), ends.to()));
     }

@@ -10,8 +10,8 @@ import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.stores.api.Fences;
 import dev.switchback.stores.api.Standing;
 import dev.switchback.stores.api.StoreException;
-import dev.switchback.stores.postgres.move.JointSteps;
 import dev.switchback.stores.postgres.move.PostgresSide;
+import dev.switchback.stores.postgres.move.ServerCalls;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.sql.SQLException;
@@ -152,10 +152,10 @@ class JointStepsTest {
     private List<Fences> cutOver(Duration patience) {
         rig.cutOver().stopAgent();
         epoch = rig.side(0, false).fences().read().orElseThrow().highestEpoch().next();
-        JointSteps joint = new JointSteps(patience);
+        ServerCalls joint = new ServerCalls(3, patience);
         return IntStream.range(0, 3)
                 .mapToObj(link -> (PostgresSide) rig.side(link, false))
-                .map(side -> new PostgresSide(side.datasetShard(), side.move(), side.link(), side.ending(), side.peer(), side.jointInstall(), joint, side.newShardCheck(), side.orderCheck()).fences())
+                .map(side -> new PostgresSide(side.datasetShard(), side.move(), side.link(), side.ending(), side.peer(), joint, side.jointInstall(), side.newShardCheck(), side.orderCheck()).fences())
                 .toList();
     }
 

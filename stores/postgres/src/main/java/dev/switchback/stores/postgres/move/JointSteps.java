@@ -13,9 +13,9 @@ import java.util.Map;
  * Where an agent's links of one server meet, so that their steps of a handoff or a contract share a transaction. That ends as the
  * same steps would one after the other, so it takes the server's locks once and changes no rule.
  */
-public final class JointSteps {
+final class JointSteps {
     /** For a link whose other store has fallen silent. The rest arrive within moments of each other. */
-    private static final Duration PATIENCE = Duration.ofSeconds(1);
+    static final Duration PATIENCE = Duration.ofSeconds(1);
 
     final Duration patience;
 
@@ -27,11 +27,7 @@ public final class JointSteps {
 
     final Gathering<Part, SharedHold> holds;
 
-    public JointSteps() {
-        this(PATIENCE);
-    }
-
-    public JointSteps(Duration patience) {
+    JointSteps(Duration patience) {
         this.patience = patience;
         closes = new Gathering<>(patience);
         openings = new Gathering<>(patience);

@@ -43,6 +43,7 @@ public final class PostgresFences implements Fences {
     private static final String IS_THIS_LAYOUT = "is_old OR layout = ?";
 
     private final PostgresSide side;
+    private final JointSteps steps;
     private final DatasetShard datasetShard;
     private final Move move;
     private final int link;
@@ -60,6 +61,7 @@ public final class PostgresFences implements Fences {
         this.holding = holding;
         this.sharedHold = sharedHold;
         this.side = side;
+        this.steps = side.calls().steps;
         this.datasetShard = side.datasetShard();
         this.move = side.move();
         this.link = side.link();
@@ -70,7 +72,7 @@ public final class PostgresFences implements Fences {
 
     @Override
     public Notice announce() {
-        return side.jointSteps().expect(link);
+        return steps.expect(link);
     }
 
     @Override
@@ -82,9 +84,9 @@ public final class PostgresFences implements Fences {
     @Override
     public Hold holdForContract(LockAttempt attempt) {
         Part own = new Part(link, List.of(), attempt);
-        SharedHold shared = side.jointSteps().holds.join(link, own, parts -> {
+        SharedHold shared = steps.holds.join(link, own, parts -> {
             int halfMillis = Math.min(LONGEST_HALF_MILLIS + (parts.size() - 1) * MILLIS_FOR_A_LINK, 2 * LONGEST_HALF_MILLIS);
-            return new SharedHold(beginHold(Part.mostPatient(parts), halfMillis), parts, side.jointSteps().patience);
+            return new SharedHold(beginHold(Part.mostPatient(parts), halfMillis), parts, steps.patience);
         });
         return new Hold(new PostgresFences(side, null, shared), () -> shared.leave(own));
     }
@@ -156,7 +158,7 @@ public final class PostgresFences implements Fences {
             new OwedValues(datasetShard).sendAll(link, side.ending());
         }
         Standing closed = jointly(
-                side.jointSteps().closes,
+                steps.closes,
                 new Part(link, epochs, attempt),
                 "close_links(?, ?)",
                 () -> step("close(?, ?, ?)", millis(attempt), link, values(epochs)));
@@ -174,7 +176,7 @@ public final class PostgresFences implements Fences {
         }
         Supplier<Standing> alone = () -> step("open(?, ?, ?, ?)", millis(attempt), link, values(epochs), occasion.name());
         return occasion == Occasion.HANDOFF
-                ? jointly(side.jointSteps().openings, new Part(link, epochs, attempt), "open_links(?, ?, 'HANDOFF')", alone)
+                ? jointly(steps.openings, new Part(link, epochs, attempt), "open_links(?, ?, 'HANDOFF')", alone)
                 : alone.get();
     }
 

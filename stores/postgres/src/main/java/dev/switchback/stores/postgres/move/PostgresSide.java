@@ -90,7 +90,6 @@ public record PostgresSide(
         DatasetShard peer,
         ServerCalls calls,
         JointInstall jointInstall,
-        JointSteps jointSteps,
         Consumer<DatasetOrders> newShardCheck,
         Consumer<DatasetOrders> orderCheck)
         implements Side {

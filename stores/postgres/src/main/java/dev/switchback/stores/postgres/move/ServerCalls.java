@@ -23,8 +23,15 @@ public final class ServerCalls {
     final SharedCall<Object, List<Blocker>> obstacles = new SharedCall<>(Duration.ZERO, LONGEST_TURN);
     final SharedCall<Object, List<String>> endingRules = new SharedCall<>(Duration.ZERO, LONGEST_TURN);
     final SharedCall<Integer, Seals.InFlight> seals = new SharedCall<>(Duration.ZERO, LONGEST_TURN);
+    final JointSteps steps;
 
     public ServerCalls(int links) {
+        this(links, JointSteps.PATIENCE);
+    }
+
+    /** @param patience for how long a step waits for a further link */
+    public ServerCalls(int links, Duration patience) {
+        steps = new JointSteps(patience);
         Duration rest = Collections.min(List.of(REST_FOR_A_LINK.multipliedBy(links - 1L), LONGEST_REST));
         looks = new SharedCall<>(rest, LONGEST_TURN);
         builds = new SharedCall<>(rest, LONGEST_TURN);
