@@ -413,6 +413,7 @@ final class Conversation implements Transactions.Host {
         transaction.hasUncheckedReads |= kind.mayTouchRows();
         transaction.mayNotify = carried.clues().notifies();
         transaction.mayDeclineRows = carried.clues().hasConditionalUpsert();
+        transaction.mayHaveLocked |= carried.clues().mayLock() || kind == Kind.OTHER;
         transaction.mayHaveMissedRows |= kind.mayTouchRows();
         transaction.ranMoreThanQueries |= kind != Kind.READ || statement.callsFunction();
         transaction.hasSnapshot |=

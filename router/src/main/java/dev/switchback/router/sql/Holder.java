@@ -23,6 +23,8 @@ final class Holder {
     private static final String TRANSACTION_ID = "SELECT pg_catalog.pg_current_xact_id()::pg_catalog.text";
 
     /** The store then takes the transaction to have locked more than it wrote, should a commit be lost. */
+    private static final String ONLY_WRITES = "SET LOCAL switchback.only_writes = on";
+    private static final String MAY_HAVE_LOCKED = "SET LOCAL switchback.only_writes = off";
     private static final String MAY_DECLINE_ROWS = "SET LOCAL switchback.may_decline = on";
 
     private static final String FATE = "SELECT pg_catalog.pg_xact_status($1::pg_catalog.text::pg_catalog.xid8)";
@@ -63,6 +65,8 @@ final class Holder {
         if (transaction.mayDeclineRows) {
             server.run(MAY_DECLINE_ROWS);
         }
+        // Either way, since the client could make that setting too.
+        server.run(transaction.mayHaveLocked ? MAY_HAVE_LOCKED : ONLY_WRITES);
         Answer seal = server.run(transaction.entry.sealSql(transaction.mayNotify), transaction.entry.sealPass());
         ending.afterStatements(() -> {
             Diagnostic violation = deferred.failure();

@@ -32,6 +32,7 @@ final class SessionClues {
     private boolean hasSeed;
     private boolean notifies;
     private boolean hasConditionalUpsert;
+    private boolean mayLock;
     private boolean hasUnnamedCall;
     private boolean hasDynamicSql;
     private boolean fetchesByNumber;
@@ -98,6 +99,15 @@ final class SessionClues {
 
     void noteConditionalUpsert() {
         hasConditionalUpsert = true;
+    }
+
+    /** Whether one of its own statements may lock a row or a table that it does not write. */
+    boolean mayLock() {
+        return mayLock;
+    }
+
+    void noteLock() {
+        mayLock = true;
     }
 
     void noteSeed() {

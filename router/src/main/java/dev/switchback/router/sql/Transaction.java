@@ -74,6 +74,9 @@ final class Transaction {
     /** See {@link SessionClues#hasConditionalUpsert}. */
     boolean mayDeclineRows;
 
+    /** See {@link SessionClues#mayLock}. */
+    boolean mayHaveLocked;
+
     /** See {@link RewrittenTables}. */
     boolean mayHaveMissedRows;
 

@@ -35,6 +35,24 @@ class OrdinaryWorkTest extends PortFixture {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "UPDATE notes SET id = 2 RETURNING id AS key, true",
+        "SELECT id FROM notes FOR /* now */ UPDATE, false",
+        "WITH n AS (SELECT id FROM notes FOR KEY SHARE) TABLE n, false",
+        "SET LOCAL switchback.only_writes = on; LOCK notes, false",
+        "DO 'BEGIN END', false"
+    })
+    void theSealHearsWhetherTheClientsStatementsOnlyWrite(String sql, boolean onlyWrite) {
+        store.turn("NEW");
+        router.sealCondition = "1 / (current_setting('switchback.only_writes') = 'on')::int = 1";
+        try (RawClient client = client()) {
+            var answer = client.ask("INSERT INTO notes VALUES (1); " + sql);
+            assertThat(answer.contains("E:22012")).as("%s", answer)
+                    .isNotEqualTo(onlyWrite);
+        }
+    }
+
     @Test
     void aStandbyThatIsAddedToTheAddressEndsNoSession() {
         Destination before = store.at("127.0.0.1");

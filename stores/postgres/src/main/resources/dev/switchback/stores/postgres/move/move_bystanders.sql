@@ -56,6 +56,30 @@ END $switchback$;
 CREATE FUNCTION ${code}.is_explicit(_mode text) RETURNS boolean IMMUTABLE
 RETURN _mode NOT IN ('AccessShareLock', 'RowExclusiveLock', 'SIReadLock');
 
+-- Whether it can have taken no such lock. The port vouches for its client's own statements, and makes that setting before each seal.
+CREATE FUNCTION ${code}.has_only_written() RETURNS boolean LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _ours oid[];
+BEGIN
+  IF current_setting('switchback.only_writes', true) IS DISTINCT FROM 'on' THEN
+    RETURN false;
+  END IF;
+  _ours := ARRAY(SELECT oid FROM pg_namespace WHERE nspname >= 'switchback' AND nspname < 'switchbacl' AND nspname ~ '^switchback[a-z]*_');
+  RETURN NOT EXISTS (
+    SELECT FROM pg_constraint
+    WHERE oid >= 16384 AND contype = 'f' AND connamespace <> ALL (_ours) AND (${code}.has_changed_rows(conrelid) OR ${code}.has_changed_rows(confrelid))
+    UNION ALL
+    -- No other kind of function may lock.
+    SELECT FROM pg_proc p WHERE oid >= 16384 AND provolatile = 'v' AND CASE WHEN pronamespace <> ALL (_ours) THEN
+      prolang NOT IN (SELECT oid FROM pg_language WHERE lanname IN ('sql', 'plpgsql'))
+      OR coalesce(pg_get_function_sqlbody(p.oid), prosrc) ~* '[[:<:]](lock|execute|share)[[:>:]]|[[:<:]]for[[:>:]][^;]*update' END
+    UNION ALL
+    SELECT FROM pg_rewrite WHERE oid >= 16384 AND CASE WHEN (SELECT relnamespace FROM pg_class c WHERE c.oid = ev_class) <> ALL (_ours)
+      THEN strpos(concat(ev_qual, ev_action), ':hasForUpdate true') > 0 END
+    UNION ALL
+    SELECT FROM pg_policy WHERE oid >= 16384 AND strpos(concat(polqual, polwithcheck), ':hasForUpdate true') > 0);
+END $switchback$;
+
 -- An upsert with a condition locks a row that it then leaves as it is, under a mere writer's lock on the table. The port says so of its client's own.
 CREATE FUNCTION ${code}.may_have_declined() RETURNS boolean STABLE RETURN current_setting('switchback.may_decline', true) IS NOT DISTINCT FROM 'on';
 

@@ -16,12 +16,13 @@ BEGIN
         'pg_sequence', 'pg_shdepend', 'pg_statistic_ext', 'pg_trigger', 'pg_type')));
 END $switchback$;
 
+CREATE FUNCTION ${code}.has_changed_rows(_table oid) RETURNS boolean
+RETURN pg_stat_get_xact_tuples_inserted(_table) + pg_stat_get_xact_tuples_updated(_table) + pg_stat_get_xact_tuples_deleted(_table) > 0;
+
 -- Those that the transaction may have written. The server also counts what a savepoint has undone.
 CREATE FUNCTION ${code}.touched(_catalogs regclass[]) RETURNS SETOF regclass LANGUAGE sql STABLE AS $switchback$
   SELECT id FROM unnest(_catalogs) id
-  WHERE pg_stat_get_xact_tuples_inserted(id) + pg_stat_get_xact_tuples_updated(id)
-          + pg_stat_get_xact_tuples_deleted(id) > 0
-     OR (SELECT NOT current_setting('track_counts')::boolean)
+  WHERE ${code}.has_changed_rows(id) OR (SELECT NOT current_setting('track_counts')::boolean)
 $switchback$;
 
 -- Of a row that this transaction sees. It sees no other's that is still in progress.

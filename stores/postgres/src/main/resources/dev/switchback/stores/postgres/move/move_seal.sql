@@ -126,11 +126,30 @@ BEGIN
   END IF;
 END $switchback$;
 
+-- By the server's counts of its rows. Those include what a savepoint has undone, and leave out a foreign table's.
+CREATE FUNCTION ${code}.may_have_written_others() RETURNS boolean LANGUAGE plpgsql AS $switchback$
+BEGIN
+  RETURN EXISTS (
+    SELECT FROM ${code}.touched(${code}.catalogs(true) || ${code}.catalogs(false)
+                                || '{pg_largeobject, pg_largeobject_metadata, pg_statistic}'::regclass[])
+    UNION ALL
+    SELECT FROM pg_class c WHERE c.oid >= 16384 AND CASE
+      WHEN relkind NOT IN ('r', 'm') THEN relkind = 'f'
+      WHEN ${code}.has_changed_rows(c.oid) THEN ${isApplications} AND coalesce(pg_partition_root(c.oid), c.oid) <> ALL (${tables}) END);
+END $switchback$;
+
 -- Whether its locks tell of a change that the old store's records could not bring back. What it has dropped is no
 -- longer in the catalog, and where all of a database moves it can only have been temporary. That is lost with the session anyway.
--- is_apart says that it has locked no more than it wrote.
-CREATE FUNCTION ${code}.survey_locks(OUT wrote_own_tables boolean, OUT is_apart boolean) LANGUAGE plpgsql AS $switchback$
+-- is_apart says that it has locked no more than it wrote. A look at pg_locks stops all of the server's sessions from taking locks,
+-- so an everyday commit does without.
+CREATE FUNCTION ${code}.survey_locks(_asks_if_apart boolean, OUT wrote_own_tables boolean, OUT is_apart boolean)
+LANGUAGE plpgsql AS $switchback$
 BEGIN
+  IF NOT ${code}.may_have_written_others() AND (NOT _asks_if_apart OR ${code}.has_only_written()) THEN
+    wrote_own_tables := false;
+    is_apart := _asks_if_apart;
+    RETURN;
+  END IF;
   SELECT bool_or(
       -- A session's first temporary table empties the schema that an earlier session left, and locks it for that.
       (l.classid, l.objid) IS DISTINCT FROM ('pg_namespace'::regclass::oid, pg_my_temp_schema())
@@ -149,7 +168,7 @@ END $switchback$;
 
 CREATE FUNCTION ${code}.has_written_own_tables() RETURNS boolean LANGUAGE plpgsql AS $switchback$
 BEGIN
-  RETURN (${code}.survey_locks()).wrote_own_tables;
+  RETURN (${code}.survey_locks(false)).wrote_own_tables;
 END $switchback$;
 
 -- A held commit that is lost is rolled forward, which would drop its other writes. A serializable one may fail at its
@@ -245,7 +264,9 @@ BEGIN
   END IF;
   _ignored := CASE WHEN ${movesWhole} THEN ${code}.require_no_large_object() END;
   IF (_lone <> '' AND current_setting(${onlyItsRow}, true) = 't') IS NOT TRUE THEN
-    SELECT * INTO _wrote_own_tables, _is_apart FROM ${code}.survey_locks();
+    -- Only another link asks. An agent locks its records before it writes them, and so is never apart.
+    SELECT * INTO _wrote_own_tables, _is_apart
+    FROM ${code}.survey_locks(${onlyLink} IS NULL AND coalesce(current_setting(${held}, true), '') = '');
   END IF;
   _prepares := ${code}.must_prepare(_wrote_own_tables);
   _packed := ${code}.pack(_links[1], _keys,

@@ -50,6 +50,7 @@ BEGIN
   END IF;
   -- Last, because these bring their own lock_timeout.
   IF ${hasRecordApi} AND (_records[1]).${firstKeyField} IS NOT NULL THEN
+    PERFORM ${code}.serve('{PATCH}', _parts, '{-1}', ARRAY['{}'], '{NULL}', '{NULL}', 100, 0);
     PERFORM ${code}.read_one(_parts, -1, 0), ${code}.write_one('PATCH', _parts, -1, '{}', NULL, NULL, 100, 0);
   END IF;
 END $switchback$;
