@@ -1,7 +1,6 @@
 package dev.switchback.agent;
 
 import dev.switchback.agent.worker.MisfitRetry;
-import dev.switchback.agent.worker.PatientStep;
 import dev.switchback.agent.worker.ShardOrLink;
 import dev.switchback.agent.worker.Sweep;
 import dev.switchback.agent.worker.WorkerLoops;
@@ -17,7 +16,6 @@ import dev.switchback.stores.api.Look;
 import dev.switchback.stores.api.Mirror;
 import dev.switchback.stores.api.MoveLeftovers;
 import dev.switchback.stores.api.Shard;
-import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
@@ -27,6 +25,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** An ordinary shard. After a move it also clears its share of the other store. */
@@ -119,21 +118,15 @@ public final class WholeShard implements ShardOrLink {
             return;
         }
         BooleanSupplier wanted = () -> leftovers.equals(latestOrders.leftovers());
-        for (int other = index;
-                other < leftovers.store().shards().size();
-                other += orders.shards().size()) {
-            MoveLeftovers moveLeftovers = remnants.apply(orders, other);
-            try {
-                new PatientStep(moveLeftovers, waiting, wanted, () -> latestOrders.allowCancelling())
-                        .run(moveLeftovers::remove);
-            } catch (StoreException e) {
-                throw e.about(leftovers.store().shardName(other));
-            }
-            if (!wanted.getAsBoolean()) {
-                return;
-            }
+        List<Integer> share = IntStream.range(0, leftovers.store().shards().size())
+                .filter(other -> other % orders.shards().size() == index)
+                .boxed()
+                .toList();
+        new Clearing(leftovers.store(), other -> remnants.apply(orders, other), waiting, wanted, () -> latestOrders.allowCancelling())
+                .run(share);
+        if (wanted.getAsBoolean()) {
+            cleared = leftovers;
         }
-        cleared = leftovers;
     }
 
     private boolean hasLeftovers(DatasetOrders orders) {

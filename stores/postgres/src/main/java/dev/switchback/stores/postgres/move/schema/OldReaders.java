@@ -2,6 +2,7 @@ package dev.switchback.stores.postgres.move.schema;
 
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.stores.api.LockAttempt;
+import dev.switchback.stores.postgres.codegen.drift.Facts;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.shard.DatasetShard;
 import dev.switchback.stores.postgres.shard.DatasetShard.LockMode;
@@ -31,6 +32,8 @@ public record OldReaders(DatasetShard datasetShard) {
                         session.begin("")
                                 .commit(datasetShard.lock(installed.tables(), LockMode.EVERYONE, attempt) + "\nDO "
                                         + Sql.literal(shutting) + ";");
+                        // Or the next step would read the catalog again while the new store's writers are held.
+                        Facts.note(session, datasetShard.names());
                     }
                 }));
     }
