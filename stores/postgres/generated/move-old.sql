@@ -852,6 +852,10 @@ BEGIN
 ;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.by_slice(_link integer, _by_bucket bigint[]) RETURNS bigint[]
+    LANGUAGE sql IMMUTABLE
+    RETURN (array_fill((0)::bigint, ARRAY[(_link * 16)]) || _by_bucket);
+
 CREATE FUNCTION switchbackfn_leave_requests.bypassed_table() RETURNS text
     LANGUAGE plpgsql
     AS $$
@@ -1195,27 +1199,8 @@ END $_$;
 CREATE FUNCTION switchbackfn_leave_requests.close(_wait_ms integer, _link integer, _epochs bigint[]) RETURNS void
     LANGUAGE plpgsql
     AS $$
-DECLARE
-  _was_open boolean;
 BEGIN
-  _was_open := "switchbackfn_leave_requests".lock_slices(_wait_ms, _link, _epochs);
-  IF _was_open AND NOT true THEN
-    PERFORM "switchbackfn_leave_requests".require_no_late_load(_link);
-  END IF;
-  -- So that no handoff overtakes a value. The new store must seal what it sends, and has done that beforehand.
-  IF _was_open AND "switchbackfn_leave_requests".owes() THEN
-    IF true THEN
-      PERFORM "switchbackfn_leave_requests".send_owed(_link, NULL);
-    ELSIF "switchbackfn_leave_requests".owed_of(_link, 1) <> '{}' THEN
-      RAISE SQLSTATE 'SB503' USING MESSAGE = 'the values of an added column have yet to reach the old store';
-    END IF;
-  END IF;
-  UPDATE "switchbackfn_leave_requests".valid_fences SET epoch = _epochs[bucket + 1], authority = false
-  WHERE link = _link AND epoch < _epochs[bucket + 1] AND NOT alone;
-  IF FOUND THEN
-    PERFORM "switchbackfn_leave_requests".note_blocks_opened(_link);
-    UPDATE "switchbackmv_leave_requests".refreshes SET unsure = true WHERE true;
-  END IF;
+  PERFORM "switchbackfn_leave_requests".close_links(_wait_ms, "switchbackfn_leave_requests".by_slice(_link, _epochs));
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.close_guard() RETURNS void
@@ -1235,6 +1220,34 @@ BEGIN
     END IF;
     EXECUTE format('CLOSE %I', _cursor);
   END LOOP;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.close_links(_wait_ms integer, _epochs bigint[]) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _links integer[] := "switchbackfn_leave_requests".links_in(_epochs);
+  _was_open boolean := "switchbackfn_leave_requests".lock_slices(_wait_ms, _epochs);
+BEGIN
+  IF _was_open AND NOT true THEN
+    PERFORM "switchbackfn_leave_requests".require_no_late_load(_links);
+  END IF;
+  -- So that no handoff overtakes a value. The new store must seal what it sends, and has done that beforehand.
+  IF _was_open AND "switchbackfn_leave_requests".owes() THEN
+    IF true THEN
+      PERFORM "switchbackfn_leave_requests".send_owed(link, NULL) FROM unnest(_links) link;
+    ELSIF EXISTS (SELECT FROM unnest(_links) link WHERE "switchbackfn_leave_requests".owed_of(link, 1) <> '{}') THEN
+      RAISE SQLSTATE 'SB503' USING MESSAGE = 'the values of an added column have yet to reach the old store';
+    END IF;
+  END IF;
+  WITH closed AS (
+    UPDATE "switchbackfn_leave_requests".valid_fences SET epoch = _epochs[slice + 1], authority = false
+    WHERE epoch < _epochs[slice + 1] AND NOT alone RETURNING link)
+  SELECT array_agg(DISTINCT link) INTO _links FROM closed;
+  IF _links IS NOT NULL AND true THEN
+    PERFORM "switchbackfn_leave_requests".note_blocks_opened(link) FROM unnest(_links) link;
+    UPDATE "switchbackmv_leave_requests".refreshes SET unsure = true;
+  END IF;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.collect_tombstones(_link integer, _from text[], _size integer) RETURNS text[]
@@ -1335,10 +1348,19 @@ CREATE FUNCTION switchbackfn_leave_requests.contract(_wait_ms integer, _link int
     LANGUAGE plpgsql
     AS $$
 BEGIN
+  PERFORM "switchbackfn_leave_requests".contract_links(_wait_ms, "switchbackfn_leave_requests".by_slice(_link, array_fill(_epoch, ARRAY[16])));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.contract_links(_wait_ms integer, _epochs bigint[]) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _links integer[] := "switchbackfn_leave_requests".links_in(_epochs);
+BEGIN
   PERFORM "switchbackfn_leave_requests".lock_fences(_wait_ms);
-  IF (SELECT bool_and(authority AND NOT alone AND epoch <= _epoch) FROM "switchbackfn_leave_requests".valid_fences WHERE link = _link) THEN
-    PERFORM "switchbackfn_leave_requests".serve_alone(_link, _epoch);
-  END IF;
+  _links := ARRAY(SELECT link FROM "switchbackfn_leave_requests".valid_fences WHERE link = ANY (_links)
+                  GROUP BY link HAVING bool_and(authority AND NOT alone AND epoch <= _epochs[slice + 1]));
+  PERFORM "switchbackfn_leave_requests".serve_alone(link, _epochs[link * 16 + 1]) FROM unnest(_links) link;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.convert_lendable() RETURNS void
@@ -2584,6 +2606,10 @@ BEGIN
   RETURN EXISTS (SELECT FROM "switchbackfn_leave_requests".added_columns);
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.has_changed_rows(_table oid) RETURNS boolean
+    LANGUAGE sql
+    RETURN (((pg_stat_get_xact_tuples_inserted(_table) + pg_stat_get_xact_tuples_updated(_table)) + pg_stat_get_xact_tuples_deleted(_table)) > 0);
+
 CREATE FUNCTION switchbackfn_leave_requests.has_copied(k switchbackfn_leave_requests.key) RETURNS boolean
     LANGUAGE plpgsql STABLE
     AS $$
@@ -2645,6 +2671,31 @@ BEGIN
     RETURN false;
   END IF;
   RETURN NOT "switchbackfn_leave_requests".has_used_unsettled_rows(_links);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.has_only_written() RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _ours oid[];
+BEGIN
+  IF current_setting('switchback.only_writes', true) IS DISTINCT FROM 'on' THEN
+    RETURN false;
+  END IF;
+  _ours := ARRAY(SELECT oid FROM pg_namespace WHERE nspname >= 'switchback' AND nspname < 'switchbacl' AND nspname ~ '^switchback[a-z]*_');
+  RETURN NOT EXISTS (
+    SELECT FROM pg_constraint
+    WHERE oid >= 16384 AND contype = 'f' AND connamespace <> ALL (_ours) AND ("switchbackfn_leave_requests".has_changed_rows(conrelid) OR "switchbackfn_leave_requests".has_changed_rows(confrelid))
+    UNION ALL
+    -- No other kind of function may lock.
+    SELECT FROM pg_proc p WHERE oid >= 16384 AND provolatile = 'v' AND CASE WHEN pronamespace <> ALL (_ours) THEN
+      prolang NOT IN (SELECT oid FROM pg_language WHERE lanname IN ('sql', 'plpgsql'))
+      OR coalesce(pg_get_function_sqlbody(p.oid), prosrc) ~* '[[:<:]](lock|execute|share)[[:>:]]|[[:<:]]for[[:>:]][^;]*update' END
+    UNION ALL
+    SELECT FROM pg_rewrite WHERE oid >= 16384 AND CASE WHEN (SELECT relnamespace FROM pg_class c WHERE c.oid = ev_class) <> ALL (_ours)
+      THEN strpos(concat(ev_qual, ev_action), ':hasForUpdate true') > 0 END
+    UNION ALL
+    SELECT FROM pg_policy WHERE oid >= 16384 AND strpos(concat(polqual, polwithcheck), ':hasForUpdate true') > 0);
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.has_orphan(_link integer) RETURNS boolean
@@ -2859,7 +2910,7 @@ CREATE FUNCTION switchbackfn_leave_requests.has_written_own_tables() RETURNS boo
     LANGUAGE plpgsql
     AS $$
 BEGIN
-  RETURN ("switchbackfn_leave_requests".survey_locks()).wrote_own_tables;
+  RETURN ("switchbackfn_leave_requests".survey_locks(false)).wrote_own_tables;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.hashes(_link integer, _from text[], _ends text[]) RETURNS TABLE(parts text[], hash bigint)
@@ -3261,11 +3312,11 @@ BEGIN
   RETURN true;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.is_open_below(_link integer, _epochs bigint[]) RETURNS boolean
+CREATE FUNCTION switchbackfn_leave_requests.is_open_below(_epochs bigint[]) RETURNS boolean
     LANGUAGE plpgsql STABLE
     AS $$
 BEGIN
-  RETURN EXISTS (SELECT FROM "switchbackmv_leave_requests".fences WHERE link = _link AND authority AND epoch < _epochs[bucket + 1]
+  RETURN EXISTS (SELECT FROM "switchbackmv_leave_requests".fences WHERE authority AND epoch < _epochs[slice + 1]
                    AND (boot = (SELECT token FROM "switchbackfn_leave_requests".running) OR EXISTS (SELECT FROM pg_prepared_xacts WHERE database = current_database())));
 END $$;
 
@@ -3407,14 +3458,6 @@ DECLARE
 BEGIN
   RETURN CASE WHEN _sender IS NULL THEN false ELSE EXISTS (
     SELECT FROM pg_lock_status() WHERE pid = _sender AND mode <> 'SIReadLock' AND relation = ANY ("switchbackfn_leave_requests".relations_of((SELECT ARRAY['public.leave_requests']::text[]::regclass[])::regclass[]))) END;
-END $$;
-
-CREATE FUNCTION switchbackfn_leave_requests.is_verified(_link integer) RETURNS boolean
-    LANGUAGE plpgsql STABLE
-    AS $$
-BEGIN
-  RETURN (SELECT built FROM "switchbackmv_leave_requests".move) AND (SELECT verdict_fingerprint LIKE "switchbackfn_leave_requests".fingerprint() || '%' FROM "switchbackmv_leave_requests".links WHERE link = _link) IS TRUE
-     AND "switchbackfn_leave_requests".shape() = '' AND NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".differences WHERE link = _link);
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.is_wrapper() RETURNS boolean
@@ -4102,6 +4145,13 @@ CREATE FUNCTION switchbackfn_leave_requests.link_in(_entry bigint) RETURNS integ
     LANGUAGE sql IMMUTABLE
     RETURN (((_entry & (4095)::bigint))::integer >> 2);
 
+CREATE FUNCTION switchbackfn_leave_requests.links_in(_epochs bigint[]) RETURNS integer[]
+    LANGUAGE plpgsql IMMUTABLE
+    AS $$
+BEGIN
+  RETURN ARRAY(SELECT DISTINCT (n - 1) / 16 FROM unnest(_epochs) WITH ORDINALITY e(epoch, n) WHERE epoch > 0);
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.links_with_entries() RETURNS SETOF integer
     LANGUAGE plpgsql
     SET search_path TO '$user', 'public', 'pg_temp'
@@ -4454,7 +4504,7 @@ CREATE FUNCTION switchbackfn_leave_requests.lock_every_slice(_wait_ms integer, _
     LANGUAGE plpgsql
     AS $$
 BEGIN
-  PERFORM "switchbackfn_leave_requests".lock_slices(_wait_ms, _link, array_fill(_epoch, ARRAY[16]));
+  PERFORM "switchbackfn_leave_requests".lock_slices(_wait_ms, "switchbackfn_leave_requests".by_slice(_link, array_fill(_epoch, ARRAY[16])));
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.lock_fences(_wait_ms integer) RETURNS void
@@ -4585,16 +4635,16 @@ EXCEPTION WHEN OTHERS THEN
   RETURN '{}';
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.lock_slices(_wait_ms integer, _link integer, _epochs bigint[]) RETURNS boolean
+CREATE FUNCTION switchbackfn_leave_requests.lock_slices(_wait_ms integer, _epochs bigint[]) RETURNS boolean
     LANGUAGE plpgsql
     AS $$
 BEGIN
   BEGIN
     PERFORM set_config('lock_timeout', '3s', true), pg_advisory_xact_lock_shared(1398227457, 1038803020);
-    IF NOT "switchbackfn_leave_requests".is_open_below(_link, _epochs) THEN
+    IF NOT "switchbackfn_leave_requests".is_open_below(_epochs) THEN
       PERFORM pg_advisory_xact_lock(1398227460, 1038803020);
       -- Another agent may have opened one meanwhile.
-      IF NOT "switchbackfn_leave_requests".is_open_below(_link, _epochs) THEN
+      IF NOT "switchbackfn_leave_requests".is_open_below(_epochs) THEN
         RETURN false;
       END IF;
     END IF;
@@ -4838,6 +4888,20 @@ END $$;
 CREATE FUNCTION switchbackfn_leave_requests.may_have_declined() RETURNS boolean
     LANGUAGE sql STABLE
     RETURN (NOT (current_setting('switchback.may_decline'::text, true) IS DISTINCT FROM 'on'::text));
+
+CREATE FUNCTION switchbackfn_leave_requests.may_have_written_others() RETURNS boolean
+    LANGUAGE plpgsql
+    AS $_$
+BEGIN
+  RETURN EXISTS (
+    SELECT FROM "switchbackfn_leave_requests".touched("switchbackfn_leave_requests".catalogs(true) || "switchbackfn_leave_requests".catalogs(false)
+                                || '{pg_largeobject, pg_largeobject_metadata, pg_statistic}'::regclass[])
+    UNION ALL
+    SELECT FROM pg_class c WHERE c.oid >= 16384 AND CASE
+      WHEN relkind NOT IN ('r', 'm') THEN relkind = 'f'
+      WHEN "switchbackfn_leave_requests".has_changed_rows(c.oid) THEN c.relkind IN ('r', 'p', 'f', 'm', 'v') AND c.relpersistence <> 't'
+  AND c.relnamespace::regnamespace::text !~ '^(pg_catalog$|"?switchback(fn|old|new|ix|mv|gate)?_)' AND coalesce(pg_partition_root(c.oid), c.oid) <> ALL ((SELECT ARRAY['public.leave_requests']::text[]::regclass[])::regclass[]) END);
+END $_$;
 
 CREATE FUNCTION switchbackfn_leave_requests.may_lack_writes() RETURNS boolean
     LANGUAGE plpgsql
@@ -5645,38 +5709,8 @@ END $$;
 CREATE FUNCTION switchbackfn_leave_requests.open(_wait_ms integer, _link integer, _epochs bigint[], _occasion text) RETURNS void
     LANGUAGE plpgsql
     AS $$
-DECLARE
-  -- Asked before the lock, so that writers do not wait for it.
-  _fit boolean := true OR _occasion <> 'HANDOFF' OR "switchbackfn_leave_requests".is_verified(_link);
 BEGIN
-  PERFORM "switchbackfn_leave_requests".lock_slices(_wait_ms, _link, _epochs);
-  IF true AND EXISTS (SELECT FROM "switchbackmv_leave_requests".links WHERE doubt) THEN
-    RAISE SQLSTATE 'SB425' USING MESSAGE = 'its sequences wait until every shard that it is linked with has been reconciled';
-  END IF;
-  _fit := _fit AND (true OR "switchbackfn_leave_requests".holds_every_record(_link));
-  -- Its keys and unique rules span the links. They would refuse what another is still sending, or pass a write that clashes with it.
-  IF _fit AND (_occasion = 'READMIT' OR _occasion = 'CONTRACT' AND EXISTS (TABLE "switchbackfn_leave_requests".late_keys)) THEN
-    PERFORM "switchbackfn_leave_requests".refuse_for_other_links() FROM "switchbackmv_leave_requests".links WHERE doubt AND link <> _link;
-  END IF;
-  IF NOT _fit AND _occasion = 'CONTRACT' THEN
-    RAISE SQLSTATE 'SB409' USING MESSAGE = 'the new store no longer holds every record, so nothing was dropped';
-  END IF;
-  UPDATE "switchbackfn_leave_requests".valid_fences
-  SET epoch = _epochs[bucket + 1], authority = _fit,
-      stamp = CASE WHEN _fit THEN _epochs[bucket + 1] ELSE stamp END, declined = CASE WHEN _fit THEN declined ELSE _epochs[bucket + 1] END
-  WHERE link = _link AND (epoch, authority) < (_epochs[bucket + 1], true) AND declined < _epochs[bucket + 1] AND NOT alone
-    AND NOT (SELECT reconciling FROM "switchbackmv_leave_requests".links WHERE link = _link);
-  IF NOT FOUND THEN
-    RETURN;
-  END IF;
-  PERFORM "switchbackfn_leave_requests".give_keys() WHERE _fit AND NOT true;
-  PERFORM "switchbackfn_leave_requests".begin_drawing(_link) WHERE _fit;
-  -- The old store may be behind by then, so it must never be the mirror again.
-  IF _occasion = 'CONTRACT' THEN
-    PERFORM "switchbackfn_leave_requests".serve_alone(_link, _epochs[1]);
-  ELSIF true THEN
-    UPDATE "switchbackmv_leave_requests".refreshes SET unsure = false WHERE unsure;
-  END IF;
+  PERFORM "switchbackfn_leave_requests".open_links(_wait_ms, "switchbackfn_leave_requests".by_slice(_link, _epochs), _occasion);
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.open_backlog(_link integer, OUT stamp bigint, OUT snapshot pg_snapshot) RETURNS record
@@ -5712,6 +5746,49 @@ BEGIN
     UNION ALL
     SELECT (SELECT key FROM own LIMIT 1), "switchbackfn_leave_requests".backlog_of_others(_link) WHERE "switchbackfn_leave_requests".spans_links(_link, '0');
   SELECT "switchbackfn_leave_requests".stamp_of(_link), pg_current_snapshot() INTO stamp, snapshot;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.open_links(_wait_ms integer, _epochs bigint[], _occasion text) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _links integer[] := "switchbackfn_leave_requests".links_in(_epochs);
+  -- Asked before the lock, so that writers do not wait for it.
+  _fit integer[] := CASE WHEN true OR _occasion <> 'HANDOFF' THEN _links ELSE "switchbackfn_leave_requests".verified_among(_links) END;
+  _opened integer[];
+BEGIN
+  PERFORM "switchbackfn_leave_requests".lock_slices(_wait_ms, _epochs);
+  IF true AND EXISTS (SELECT FROM "switchbackmv_leave_requests".links WHERE doubt) THEN
+    RAISE SQLSTATE 'SB425' USING MESSAGE = 'its sequences wait until every shard that it is linked with has been reconciled';
+  END IF;
+  _fit := ARRAY(SELECT link FROM unnest(_fit) link WHERE true OR "switchbackfn_leave_requests".holds_every_record(link));
+  -- Its keys and unique rules span the links. They would refuse what another is still sending, or pass a write that clashes with it.
+  IF _occasion = 'READMIT' OR _occasion = 'CONTRACT' AND EXISTS (TABLE "switchbackfn_leave_requests".late_keys) THEN
+    PERFORM "switchbackfn_leave_requests".refuse_for_other_links() FROM "switchbackmv_leave_requests".links WHERE doubt AND link <> ANY (_fit);
+  END IF;
+  IF _occasion = 'CONTRACT' AND NOT _fit @> _links THEN
+    RAISE SQLSTATE 'SB409' USING MESSAGE = 'the new store no longer holds every record, so nothing was dropped';
+  END IF;
+  WITH changed AS (
+    UPDATE "switchbackfn_leave_requests".valid_fences
+    SET epoch = _epochs[slice + 1], authority = link = ANY (_fit),
+        stamp = CASE WHEN link = ANY (_fit) THEN _epochs[slice + 1] ELSE stamp END,
+        declined = CASE WHEN link = ANY (_fit) THEN declined ELSE _epochs[slice + 1] END
+    WHERE (epoch, authority) < (_epochs[slice + 1], true) AND declined < _epochs[slice + 1] AND NOT alone
+      AND link IN (SELECT link FROM "switchbackmv_leave_requests".links WHERE NOT reconciling)
+    RETURNING link, authority)
+  SELECT array_agg(DISTINCT link) INTO _opened FROM changed WHERE authority;
+  IF _opened IS NULL THEN
+    RETURN;
+  END IF;
+  PERFORM "switchbackfn_leave_requests".give_keys() WHERE NOT true;
+  PERFORM "switchbackfn_leave_requests".begin_drawing(link) FROM unnest(_opened) link;
+  -- The old store may be behind by then, so it must never be the mirror again.
+  IF _occasion = 'CONTRACT' THEN
+    PERFORM "switchbackfn_leave_requests".serve_alone(link, _epochs[link * 16 + 1]) FROM unnest(_opened) link;
+  ELSIF true THEN
+    UPDATE "switchbackmv_leave_requests".refreshes SET unsure = false WHERE unsure;
+  END IF;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.order_keys() RETURNS void
@@ -8081,16 +8158,16 @@ BEGIN
   END IF;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.require_no_late_load(_link integer) RETURNS void
+CREATE FUNCTION switchbackfn_leave_requests.require_no_late_load(_links integer[]) RETURNS void
     LANGUAGE plpgsql
     SET jit TO 'off'
     AS $$
 DECLARE
-  _seen text;
+  _seen "switchbackfn_leave_requests".loads_seen[] := ARRAY(
+    SELECT s FROM "switchbackfn_leave_requests".loads_seen s
+    WHERE link = ANY (_links) AND epoch = (SELECT max(epoch) FROM "switchbackmv_leave_requests".fences f WHERE f.link = s.link AND authority));
 BEGIN
-  SELECT mark INTO _seen FROM "switchbackfn_leave_requests".loads_seen
-  WHERE link = _link AND epoch = (SELECT max(epoch) FROM "switchbackmv_leave_requests".fences WHERE link = _link AND authority);
-  IF NOT FOUND THEN
+  IF cardinality(_seen) = 0 THEN
     RETURN;
   END IF;
   -- In this order, and in a snapshot each, since one may commit in between.
@@ -8120,7 +8197,7 @@ SELECT relation FROM "switchbackfn_leave_requests".bypassed UNION SELECT relatio
        OR translate(mark, '0123456789', '') IS DISTINCT FROM translate(now, '0123456789', '')
        OR EXISTS (SELECT FROM "switchback_leave_requests".partition_marks p WHERE (p.relation, p.mark) = (m.relation, 'left')))) AND (c.link IS NULL OR c.upto IS NOT NULL)
   AND (l.verified_round = l.round AND starts_with(l.verdict_fingerprint, "switchbackfn_leave_requests".fingerprint())
-       AND NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".differences d WHERE d.link = l.link)) IS NOT TRUE) u WHERE link = _link AND mark IS DISTINCT FROM _seen;
+       AND NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".differences d WHERE d.link = l.link)) IS NOT TRUE) u JOIN unnest(_seen) s USING (link) WHERE u.mark IS DISTINCT FROM s.mark;
   END IF;
   IF FOUND THEN
     RAISE SQLSTATE 'SB503' USING MESSAGE = 'a load with our triggers off has just begun';
@@ -8978,7 +9055,9 @@ BEGIN
   END IF;
   _ignored := CASE WHEN false THEN "switchbackfn_leave_requests".require_no_large_object() END;
   IF (_lone <> '' AND current_setting('switchback.only_its_row_1038803020', true) = 't') IS NOT TRUE THEN
-    SELECT * INTO _wrote_own_tables, _is_apart FROM "switchbackfn_leave_requests".survey_locks();
+    -- Only another link asks. An agent locks its records before it writes them, and so is never apart.
+    SELECT * INTO _wrote_own_tables, _is_apart
+    FROM "switchbackfn_leave_requests".survey_locks(0 IS NULL AND coalesce(current_setting('switchback.held_1038803020', true), '') = '');
   END IF;
   _prepares := "switchbackfn_leave_requests".must_prepare(_wrote_own_tables);
   _packed := "switchbackfn_leave_requests".pack(_links[1], _keys,
@@ -10750,10 +10829,15 @@ FROM "switchbackfn_leave_requests".cut_keys() c) s;
   END IF;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.survey_locks(OUT wrote_own_tables boolean, OUT is_apart boolean) RETURNS record
+CREATE FUNCTION switchbackfn_leave_requests.survey_locks(_asks_if_apart boolean, OUT wrote_own_tables boolean, OUT is_apart boolean) RETURNS record
     LANGUAGE plpgsql
     AS $_$
 BEGIN
+  IF NOT "switchbackfn_leave_requests".may_have_written_others() AND (NOT _asks_if_apart OR "switchbackfn_leave_requests".has_only_written()) THEN
+    wrote_own_tables := false;
+    is_apart := _asks_if_apart;
+    RETURN;
+  END IF;
   SELECT bool_or(
       -- A session's first temporary table empties the schema that an earlier session left, and locks it for that.
       (l.classid, l.objid) IS DISTINCT FROM ('pg_namespace'::regclass::oid, pg_my_temp_schema())
@@ -11167,9 +11251,7 @@ CREATE FUNCTION switchbackfn_leave_requests.touched(_catalogs regclass[]) RETURN
     LANGUAGE sql STABLE
     AS $$
   SELECT id FROM unnest(_catalogs) id
-  WHERE pg_stat_get_xact_tuples_inserted(id) + pg_stat_get_xact_tuples_updated(id)
-          + pg_stat_get_xact_tuples_deleted(id) > 0
-     OR (SELECT NOT current_setting('track_counts')::boolean)
+  WHERE "switchbackfn_leave_requests".has_changed_rows(id) OR (SELECT NOT current_setting('track_counts')::boolean)
 $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.triggered_among(_relations oid[]) RETURNS SETOF oid
@@ -11651,6 +11733,16 @@ CREATE FUNCTION switchbackfn_leave_requests.values_in(_report bigint[]) RETURNS 
   WHERE name IS NOT NULL
 $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.verified_among(_links integer[]) RETURNS integer[]
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN ARRAY(
+    SELECT link FROM "switchbackmv_leave_requests".links l
+    WHERE (SELECT built AND "switchbackfn_leave_requests".shape() = '' FROM "switchbackmv_leave_requests".move) AND link = ANY (_links)
+      AND verdict_fingerprint LIKE (SELECT "switchbackfn_leave_requests".fingerprint() || '%') AND NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".differences d WHERE d.link = l.link));
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.versions_between(_link integer, _after switchbackfn_leave_requests.key, _upto switchbackfn_leave_requests.key) RETURNS switchbackfn_leave_requests.item[]
     LANGUAGE plpgsql STABLE
     AS $$
@@ -11729,6 +11821,14 @@ BEGIN
   END IF;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.warm_sealing(_link integer, _keys switchbackfn_leave_requests.key[]) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  PERFORM "switchbackfn_leave_requests".has_written_own_tables(), "switchbackfn_leave_requests".has_orphan(_link), "switchbackfn_leave_requests".hold_written('{}'), "switchbackfn_leave_requests".close_guard(),
+          "switchbackfn_leave_requests".pack(_link, _keys, NULL), "switchbackfn_leave_requests".seal("switchbackfn_leave_requests".gaps(_link), NULL);
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.warm_traffic(_link integer) RETURNS void
     LANGUAGE plpgsql
     SET search_path TO '$user', 'public', 'pg_temp'
@@ -11767,13 +11867,11 @@ BEGIN
   END IF;
   -- Any of these sessions may be the one that opens the store, while the other store is closed.
   IF NOT true THEN
-    PERFORM "switchbackfn_leave_requests".is_verified(_link), "switchbackfn_leave_requests".holds_every_record(_link), "switchbackfn_leave_requests".has_written_own_tables();
-    -- A transaction that has written nothing has nothing to seal.
-    PERFORM "switchbackfn_leave_requests".has_orphan(_link), "switchbackfn_leave_requests".hold_written('{}'), "switchbackfn_leave_requests".close_guard(),
-            "switchbackfn_leave_requests".pack(_link, _keys, NULL), "switchbackfn_leave_requests".seal("switchbackfn_leave_requests".gaps(_link), NULL);
+    PERFORM "switchbackfn_leave_requests".verified_among(ARRAY[_link]), "switchbackfn_leave_requests".holds_every_record(_link), "switchbackfn_leave_requests".warm_sealing(_link, _keys);
   END IF;
   -- Last, because these bring their own lock_timeout.
   IF true AND (_records[1])."employee_id" IS NOT NULL THEN
+    PERFORM "switchbackfn_leave_requests".serve('{PATCH}', _parts, '{-1}', ARRAY['{}'], '{NULL}', '{NULL}', 100, 0);
     PERFORM "switchbackfn_leave_requests".read_one(_parts, -1, 0), "switchbackfn_leave_requests".write_one('PATCH', _parts, -1, '{}', NULL, NULL, 100, 0);
   END IF;
 END $$;
@@ -13228,6 +13326,44 @@ BEGIN
   RETURN CASE WHEN "switchbackfn_leave_requests".has_untold_numbers() OR current_setting('transaction_isolation') = 'serializable'
                    OR "switchbackfn_leave_requests".may_be_ahead(links) OR "switchbackfn_leave_requests".has_unsettled(links) AND NOT "switchbackfn_leave_requests".has_only_altered(links)
               THEN pg_stat_force_next_flush() IS NOT NULL ELSE false END;
+END $$;
+
+CREATE FUNCTION switchbacksql_leave_requests.warm() RETURNS void
+    LANGUAGE plpgsql SECURITY DEFINER
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    SET lock_timeout TO '100ms'
+    AS $$
+DECLARE
+  _link integer;
+  _keys "switchbackfn_leave_requests".key[];
+BEGIN
+  IF true OR pg_current_xact_id_if_assigned() IS NOT NULL THEN
+    RETURN;
+  END IF;
+  PERFORM pg_advisory_xact_lock_shared(1398227457, 1038803020), "switchbackfn_leave_requests".require_no_rewrite(tables, false) FROM "switchback_leave_requests".state;
+  _link := (SELECT min(link) FROM "switchbackmv_leave_requests".links);
+  _keys := "switchbackfn_leave_requests".keys_between(NULL, NULL, 1);
+  PERFORM "switchbackfn_leave_requests".warm_sealing(_link, _keys), "switchbackfn_leave_requests".read_out(_keys), "switchbackfn_leave_requests".bump('{}', 1), "switchbackfn_leave_requests".written_catalog();
+  PERFORM "switchbackfn_leave_requests".enter_slices(false, '{}');
+EXCEPTION WHEN SQLSTATE 'SB421' THEN
+  NULL;
 END $$;
 
 CREATE AGGREGATE switchbacksql_leave_requests.begin(text) (

@@ -122,7 +122,12 @@ public final class WholeShard implements ShardOrLink {
                 .filter(other -> other % orders.shards().size() == index)
                 .boxed()
                 .toList();
-        new Clearing(leftovers.store(), other -> remnants.apply(orders, other), waiting, wanted, () -> latestOrders.allowCancelling())
+        new Clearing(
+                        leftovers.store(),
+                        other -> remnants.apply(orders, other),
+                        waiting,
+                        wanted,
+                        () -> latestOrders.allowCancelling())
                 .run(share);
         if (wanted.getAsBoolean()) {
             cleared = leftovers;

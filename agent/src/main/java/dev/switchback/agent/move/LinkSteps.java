@@ -140,7 +140,11 @@ final class LinkSteps {
                 next.fences().finishKeys(attempt);
             }
             to.side().takeTypeNumbers();
-            to.side().warmTraffic(SESSIONS_THAT_SERVE * (to.equals(old) ? dataset.slicing().linksPerShard() : StorePair.linksPerNewShard(dataset)));
+            to.side()
+                    .warmTraffic(SESSIONS_THAT_SERVE
+                            * (to.equals(old)
+                                    ? dataset.slicing().linksPerShard()
+                                    : StorePair.linksPerNewShard(dataset)));
         }
         // Before the close too, so that the closed time is a few round trips, and so that a mirror which refuses closes
         // nothing.

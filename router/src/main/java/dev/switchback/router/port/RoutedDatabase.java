@@ -69,7 +69,10 @@ record RoutedDatabase(DatabaseName name, RoutedDatabases.Shared shared) implemen
         DatasetRoutes routes = shared.cluster().routes().datasets().get(dataset());
         CompletableFuture<?> news = routes == null || routes.slicing().target() == null
                 ? new CompletableFuture<>()
-                : shared.questions().learnRoutes(newShardOf(routes, links(routes).getFirst()), links(routes).getFirst());
+                : shared.questions()
+                        .learnRoutes(
+                                newShardOf(routes, links(routes).getFirst()),
+                                links(routes).getFirst());
         return news.thenCompose(_ -> leadsTo(tried)
                         ? new CompletableFuture<>()
                                 .completeOnTimeout(true, SHORTEST_PAUSE_MILLIS, TimeUnit.MILLISECONDS)
@@ -117,7 +120,11 @@ record RoutedDatabase(DatabaseName name, RoutedDatabases.Shared shared) implemen
                 links.stream().filter(link -> !link.alone()).toList();
         String pass = admission.old() || mirrored.isEmpty()
                 ? ""
-                : shared.questions().pass(newShardOf(routes, mirrored.getFirst().link()), mirrored.getFirst(), admission.passDigest());
+                : shared.questions()
+                        .pass(
+                                newShardOf(routes, mirrored.getFirst().link()),
+                                mirrored.getFirst(),
+                                admission.passDigest());
         return pass == null ? null : new RoutedEntry(name, store.server(), admission, mirrored, pass, shared);
     }
 
@@ -132,7 +139,9 @@ record RoutedDatabase(DatabaseName name, RoutedDatabases.Shared shared) implemen
     private LinkQuestions.NewShard newShardOf(DatasetRoutes routes, int link) {
         return new LinkQuestions.NewShard(
                 dataset(),
-                routes.slicing().target() == null ? link : routes.slicing().link(link).to());
+                routes.slicing().target() == null
+                        ? link
+                        : routes.slicing().link(link).to());
     }
 
     /** None if one is not valid. Routes that know of no move, as just before and after one, can only mean all of the server's. */

@@ -49,7 +49,8 @@ public final class RoutedDatabases implements Databases {
             return Optional.ofNullable(routes)
                     .filter(known -> known.slicing().target() != null)
                     .map(moving -> {
-                        RoutedDatabase inNewStore = RoutedDatabase.named(name + "." + moving.layouts().getLast().store(), shared);
+                        RoutedDatabase inNewStore = RoutedDatabase.named(
+                                name + "." + moving.layouts().getLast().store(), shared);
                         Destination destination = inNewStore.destination();
                         inNewStore.expectCutover();
                         return destination;

@@ -265,7 +265,9 @@ final class ClueScan {
 
     private void seeFirst(SqlLexer token) {
         stringsAreCode = depth > 0 ? !token.is("raise") : token.is("do");
-        if (depth == 0 && token.kind() == SqlLexer.Kind.WORD && !TAKES_NO_LOCK.matcher(token.lowerCase()).matches()) {
+        if (depth == 0
+                && token.kind() == SqlLexer.Kind.WORD
+                && !TAKES_NO_LOCK.matcher(token.lowerCase()).matches()) {
             clues.noteLock();
         }
         namesNewObject = isInUpsert = false;

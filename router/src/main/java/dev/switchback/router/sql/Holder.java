@@ -24,6 +24,7 @@ final class Holder {
 
     /** The store then takes the transaction to have locked more than it wrote, should a commit be lost. */
     private static final String ONLY_WRITES = "SET LOCAL switchback.only_writes = on";
+
     private static final String MAY_HAVE_LOCKED = "SET LOCAL switchback.only_writes = off";
     private static final String MAY_DECLINE_ROWS = "SET LOCAL switchback.may_decline = on";
 

@@ -34,7 +34,12 @@ final class Spare {
     }
 
     /** Tells why it could not log in, if it could not. */
-    void open(Destination store, List<String> warming, StoreLogin login, Upstream.Listener listener, Consumer<Optional<Diagnostic>> then) {
+    void open(
+            Destination store,
+            List<String> warming,
+            StoreLogin login,
+            Upstream.Listener listener,
+            Consumer<Optional<Diagnostic>> then) {
         login.connect(
                 store,
                 listener,

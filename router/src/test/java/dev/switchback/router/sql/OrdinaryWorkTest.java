@@ -48,8 +48,7 @@ class OrdinaryWorkTest extends PortFixture {
         router.sealCondition = "1 / (current_setting('switchback.only_writes') = 'on')::int = 1";
         try (RawClient client = client()) {
             var answer = client.ask("INSERT INTO notes VALUES (1); " + sql);
-            assertThat(answer.contains("E:22012")).as("%s", answer)
-                    .isNotEqualTo(onlyWrite);
+            assertThat(answer.contains("E:22012")).as("%s", answer).isNotEqualTo(onlyWrite);
         }
     }
 

@@ -144,9 +144,13 @@ class JointStepsTest {
         rig.beginContract();
         rig.side(1, true).outlastReaders(Rig.PATIENT);
         rig.side(1, true).withdrawTables(Rig.PATIENT);
-        rig.startAgent().awaitUntil(() -> IntStream.range(0, 3)
-                .allMatch(link ->
-                        rig.side(link, false).fences().read().orElseThrow().alone()));
+        rig.startAgent()
+                .awaitUntil(() -> IntStream.range(0, 3)
+                        .allMatch(link -> rig.side(link, false)
+                                .fences()
+                                .read()
+                                .orElseThrow()
+                                .alone()));
     }
 
     private List<Fences> cutOver(Duration patience) {
@@ -155,7 +159,17 @@ class JointStepsTest {
         ServerCalls joint = new ServerCalls(3, patience);
         return IntStream.range(0, 3)
                 .mapToObj(link -> (PostgresSide) rig.side(link, false))
-                .map(side -> new PostgresSide(side.datasetShard(), side.move(), side.link(), side.ending(), side.peer(), joint, side.jointInstall(), side.newShardCheck(), side.orderCheck()).fences())
+                .map(side -> new PostgresSide(
+                                side.datasetShard(),
+                                side.move(),
+                                side.link(),
+                                side.ending(),
+                                side.peer(),
+                                joint,
+                                side.jointInstall(),
+                                side.newShardCheck(),
+                                side.orderCheck())
+                        .fences())
                 .toList();
     }
 

@@ -121,7 +121,8 @@ class MoveTest {
         SqlTemplate template = Names.of(Fixtures.DATASET).template();
         for (Database store : List.of(rig.old, rig.next.getFirst())) {
             store.alter(template.fill("BEGIN; SELECT ${sql}.warm()"));
-            assertThat(store.texts("SELECT locktype FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'advisory'"))
+            assertThat(store.texts(
+                            "SELECT locktype FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'advisory'"))
                     .isEmpty();
             store.alter(template.fill("SELECT ${code}.warm_traffic(0), ${code}.warm_courier(0)"));
             assertThat(

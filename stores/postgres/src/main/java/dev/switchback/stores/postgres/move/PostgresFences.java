@@ -85,7 +85,8 @@ public final class PostgresFences implements Fences {
     public Hold holdForContract(LockAttempt attempt) {
         Part own = new Part(link, List.of(), attempt);
         SharedHold shared = steps.holds.join(link, own, parts -> {
-            int halfMillis = Math.min(LONGEST_HALF_MILLIS + (parts.size() - 1) * MILLIS_FOR_A_LINK, 2 * LONGEST_HALF_MILLIS);
+            int halfMillis =
+                    Math.min(LONGEST_HALF_MILLIS + (parts.size() - 1) * MILLIS_FOR_A_LINK, 2 * LONGEST_HALF_MILLIS);
             return new SharedHold(beginHold(Part.mostPatient(parts), halfMillis), parts, steps.patience);
         });
         return new Hold(new PostgresFences(side, null, shared), () -> shared.leave(own));
@@ -174,7 +175,8 @@ public final class PostgresFences implements Fences {
         if (!move.isOld() && occasion == Occasion.HANDOFF) {
             datasetShard.server().keepLocksOf(side.peer().server());
         }
-        Supplier<Standing> alone = () -> step("open(?, ?, ?, ?)", millis(attempt), link, values(epochs), occasion.name());
+        Supplier<Standing> alone =
+                () -> step("open(?, ?, ?, ?)", millis(attempt), link, values(epochs), occasion.name());
         return occasion == Occasion.HANDOFF
                 ? jointly(steps.openings, new Part(link, epochs, attempt), "open_links(?, ?, 'HANDOFF')", alone)
                 : alone.get();

@@ -280,7 +280,8 @@ public record PostgresSide(
     @Override
     public void warmTraffic(int sessions) {
         Server server = datasetShard.server();
-        // The old store's have been taking the landings, so it has as many as the load needs. Those would wait for a further login.
+        // The old store's have been taking the landings, so it has as many as the load needs. Those would wait for a
+        // further login.
         int needed = move.isOld() ? Math.clamp(server.openForegroundSessions(), 1, sessions) : sessions;
         server.warming().traffic(server, datasetShard.names(), link, needed);
     }
