@@ -31,6 +31,10 @@ final class RaftSettings {
         RaftServerConfigKeys.Rpc.setTimeoutMax(settings, millis(patient ? PATIENT_MILLIS : 800));
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(settings, millis(150));
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(settings, millis(patient ? PATIENT_MILLIS : 400));
+        if (patient) {
+            // By default each call, a request for a vote too, is given up after 3 s.
+            RaftServerConfigKeys.Rpc.setRequestTimeout(settings, millis(PATIENT_MILLIS));
+        }
         // By default a pause of 60 s closes the server for good, and a leader that stepped down sits out 10 s.
         RaftServerConfigKeys.setCloseThreshold(settings, TimeDuration.valueOf(3650, TimeUnit.DAYS));
         RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(settings, millis(800));

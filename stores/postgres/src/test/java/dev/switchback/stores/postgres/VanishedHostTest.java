@@ -1,10 +1,12 @@
 package dev.switchback.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.jdbc.Connections;
+import dev.switchback.stores.postgres.jdbc.PrimarySearch;
 import dev.switchback.stores.postgres.jdbc.Scout;
 import dev.switchback.stores.postgres.jdbc.Server;
 import dev.switchback.stores.postgres.jdbc.Session;
@@ -13,8 +15,10 @@ import java.io.IOException;
 import java.net.URI;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -68,7 +72,7 @@ class VanishedHostTest {
             Connections connections = new Connections();
             connections.opened(waiting, new Session(waiting, SessionSettings.of(waiting)));
 
-            try (Scout scout = new Scout(promoted::connectApplication, connections, false)) {
+            try (Scout scout = new Scout(promoted::connectApplication, connections)) {
                 scout.watch();
 
                 assertThatThrownBy(() -> waiting.createStatement().execute("SELECT pg_sleep(100)"))
@@ -90,13 +94,57 @@ class VanishedHostTest {
                 return primary.connectApplication();
             };
 
-            try (Scout scout = new Scout(counted, connections, false)) {
+            try (Scout scout = new Scout(counted, connections)) {
                 scout.watch();
                 secondLogin.await();
             }
 
             assertThat(waiting.isClosed()).isFalse();
         }
+    }
+
+    @Test
+    @Timeout(120)
+    void aHostThatTakesConnectionsAndSaysNothingKeepsNobodyFromTheNext() throws SQLException, IOException {
+        try (Database database = new Database("");
+                Cable paused = new Cable(URI.create(database.url()))) {
+            paused.pulled = true;
+            URI successor = URI.create(database.url());
+            URI first = URI.create(paused.url());
+            String both = "%s:%d,%1$s:%d".formatted(first.getHost(), first.getPort(), successor.getPort());
+
+            try (Server server = new Server(paused.url().replace(first.getHost() + ":" + first.getPort(), both))) {
+                assertThatNoException().isThrownBy(() -> look(server));
+            }
+        }
+    }
+
+    @Test
+    @Timeout(120)
+    void aStandbyIsAskedAgainWhileItsPrimaryIsSilent() throws SQLException {
+        CompletableFuture<Connection> never = new CompletableFuture<>();
+        AtomicInteger asked = new AtomicInteger();
+        try (Database database = new Database("");
+                Connection promoted = database.connectApplication()) {
+            Connection found = PrimarySearch.among(List.of("silent", "standby"), host -> {
+                if (host.equals("standby") && asked.incrementAndGet() < 3) {
+                    throw new SQLException("not a primary");
+                }
+                return host.equals("standby") ? promoted : never.join();
+            });
+
+            assertThat(found).isSameAs(promoted);
+        } finally {
+            never.cancel(false);
+        }
+    }
+
+    @Test
+    void aSearchFailsOnceEveryHostHasRefused() {
+        assertThatThrownBy(() -> PrimarySearch.among(List.of("down", "not promoted"), host -> {
+                    throw new SQLException(host);
+                }))
+                .hasMessage("not promoted");
     }
 
     private static void look(Server server) {

@@ -3,6 +3,7 @@ package dev.switchback.stores.postgres.catalog;
 import com.zaxxer.hikari.HikariConfig;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.spec.StoreSpec;
+import dev.switchback.stores.postgres.jdbc.PrimarySearch;
 import dev.switchback.stores.postgres.jdbc.Server;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Sql;
@@ -15,7 +16,6 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -79,7 +79,7 @@ public final class DefaultSettings {
         properties.put("socketFactory", Omitting.class.getName());
         properties.put("socketFactoryArg", setting);
         try (Connection connection =
-                        DriverManager.getConnection(OmittingUnderTls.addedTo(login.getJdbcUrl()), properties);
+                        PrimarySearch.logIn(OmittingUnderTls.addedTo(login.getJdbcUrl()), properties);
                 PreparedStatement statement = connection.prepareStatement(
                         "SELECT setting FROM pg_settings WHERE name = ? AND source <> 'client'")) {
             statement.setString(1, setting);

@@ -3,11 +3,10 @@ package dev.switchback.stores.postgres.jdbc;
 import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.HikariDataSource;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.Map;
 import java.util.Properties;
+import org.postgresql.ds.PGSimpleDataSource;
 import org.postgresql.util.PSQLState;
 
 /**
@@ -21,6 +20,9 @@ final class Pool implements AutoCloseable {
 
     Pool(HikariConfig config) {
         this.config = config;
+        if (config.getDataSourceProperties().containsKey("targetServerType")) {
+            config.setDataSource(new Searching());
+        }
         this.turns = new Turns(config.getMaximumPoolSize());
         this.source = new HikariDataSource(config);
     }
@@ -71,14 +73,28 @@ final class Pool implements AutoCloseable {
     }
 
     /** A new one that logs in as the pool's do, and is none of them. */
-    Connection connectionApart(Map<String, String> butFor) throws SQLException {
+    Connection connectionApart() throws SQLException {
         Properties properties = new Properties();
         properties.putAll(config.getDataSourceProperties());
-        properties.putAll(butFor);
         if (config.getUsername() != null) {
             properties.setProperty("user", config.getUsername());
         }
-        return DriverManager.getConnection(config.getJdbcUrl(), properties);
+        return PrimarySearch.logIn(config.getJdbcUrl(), properties);
+    }
+
+    /** Has the pool log in by a {@link PrimarySearch}. Only these two methods are used. */
+    private final class Searching extends PGSimpleDataSource {
+        private static final long serialVersionUID = 1;
+
+        @Override
+        public Connection getConnection() throws SQLException {
+            return connectionApart();
+        }
+
+        @Override
+        public Connection getConnection(String user, String password) throws SQLException {
+            return getConnection();
+        }
     }
 
     private synchronized void replace(HikariDataSource spoiled) {

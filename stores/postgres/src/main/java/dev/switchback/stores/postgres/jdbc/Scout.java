@@ -4,9 +4,7 @@ import dev.switchback.stores.api.StoreException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.Map;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
@@ -23,12 +21,8 @@ public final class Scout implements AutoCloseable {
     /** Even an idle server is asked something more often than this, by {@link SilentSessions}. */
     private static final Duration QUIET = SilentSessions.INTERVAL.plusMillis(250);
 
-    /** Each waits 2 s for the host that has vanished before it tries the next. */
-    private static final int LOGINS_WITH_SEVERAL_HOSTS = 4;
-
     private final Login login;
     private final Connections connections;
-    private final Semaphore logins;
     private final AtomicBoolean started = new AtomicBoolean();
     private final CountDownLatch closed = new CountDownLatch(1);
 
@@ -37,16 +31,9 @@ public final class Scout implements AutoCloseable {
         Connection open() throws SQLException;
     }
 
-    public Scout(Login login, Connections connections, boolean severalHosts) {
+    public Scout(Login login, Connections connections) {
         this.login = login;
         this.connections = connections;
-        this.logins = new Semaphore(severalHosts ? LOGINS_WITH_SEVERAL_HOSTS : 1);
-    }
-
-    /** A paused host takes the connection. When its TLS has timed out the driver tries it without, for as long as any reply may take. */
-    static Scout of(Pool pool, Connections connections, boolean severalHosts) {
-        Map<String, String> impatience = severalHosts ? Map.of("socketTimeout", "2") : Map.of();
-        return new Scout(() -> pool.connectionApart(impatience), connections, severalHosts);
     }
 
     public void watch() {
@@ -58,8 +45,8 @@ public final class Scout implements AutoCloseable {
     private void run() {
         try {
             while (!closed.await(INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
-                if (connections.areOpenButQuietFor(QUIET) && logins.tryAcquire()) {
-                    Thread.startVirtualThread(this::logIn);
+                if (connections.areOpenButQuietFor(QUIET)) {
+                    logIn();
                 }
             }
         } catch (InterruptedException e) {
@@ -72,8 +59,6 @@ public final class Scout implements AutoCloseable {
             connections.opened(fresh, new Session(fresh, SessionSettings.of(fresh)));
         } catch (SQLException | StoreException e) {
             LOG.debug("found no successor of a quiet server", e);
-        } finally {
-            logins.release();
         }
     }
 

@@ -118,7 +118,7 @@ public final class Server implements AutoCloseable {
         silentSessions = new SilentSessions(this::briefUnconfirmed, unclaimedSessions);
         reservedConnection = new ReservedConnection(courier);
         lostCalls = new LostCalls(pings::session, Duration.ofSeconds(1));
-        scout = Scout.of(foreground, connections, ShardUrl.parse(url).hosts().contains(","));
+        scout = new Scout(foreground::connectionApart, connections);
     }
 
     private Server(Server whole, CodeSwapGate codeSwapGate, @Nullable Place place) {
@@ -215,7 +215,7 @@ public final class Server implements AutoCloseable {
     public Session apart() {
         requireSslMode(background);
         try {
-            return lostCalls.watch(open(background.connectionApart(Map.of()), true));
+            return lostCalls.watch(open(background.connectionApart(), true));
         } catch (SQLException e) {
             throw unreachable(e);
         }
@@ -238,7 +238,7 @@ public final class Server implements AutoCloseable {
         if (pastThePooler != null && !standbys.isOwed()) {
             try {
                 TlsSettings.requireChosen("the server", pastThePooler.config().getJdbcUrl());
-                return lostCalls.watch(open(pastThePooler.connectionApart(Map.of()), true));
+                return lostCalls.watch(open(pastThePooler.connectionApart(), true));
             } catch (SQLException | ProblemException e) {
                 LoggerFactory.getLogger(Server.class).info("indexes are built through the pooler: {}", e.getMessage());
             }
@@ -410,7 +410,7 @@ public final class Server implements AutoCloseable {
 
     /** A pool would keep its callers waiting for a server that is down, and back off for seconds past its return. */
     private void knock(Pool pool) {
-        try (var _ = pool.connectionApart(Map.of())) {
+        try (var _ = pool.connectionApart()) {
             refusing.set(false);
         } catch (SQLException e) {
             if (isNoServer(e)) {
@@ -493,7 +493,7 @@ public final class Server implements AutoCloseable {
 
     private static void findPrimary(HikariConfig config, List<String> hosts, String database) {
         config.addDataSourceProperty("targetServerType", "primary");
-        // So that a host that has vanished leaves time to try the next.
+        // So that a search with no primary to find ends soon, though a host has vanished.
         config.addDataSourceProperty("connectTimeout", "2");
         config.addDataSourceProperty("sslResponseTimeout", "2000");
         // The driver would look for all of the hosts as one name in the password file.
