@@ -16,6 +16,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
@@ -27,6 +29,7 @@ final class RollMembership {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration WATCH_TIMEOUT = RouterCall.WATCH_WAIT.plusSeconds(1);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
+    private static final Duration FIRST_TRY_AWAITED = Duration.ofSeconds(5);
     private static final Duration LEAVE_PATIENCE = Duration.ofSeconds(3);
 
     private enum Standing {
@@ -48,6 +51,7 @@ final class RollMembership {
 
     private final AtomicReference<Standing> standing = new AtomicReference<>(Standing.JOINING);
     private final Thread watcher = Thread.ofPlatform().name("roll").daemon().unstarted(this::follow);
+    private final CompletableFuture<Done> firstTry = new CompletableFuture<>();
     private final List<URI> controllerOrder;
     private ApiClient controllers;
     private boolean retired;
@@ -69,6 +73,12 @@ final class RollMembership {
 
     void start() {
         watcher.start();
+        var _ = firstTry.completeOnTimeout(new Done(), FIRST_TRY_AWAITED.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    /** Ends once the first try to join has, in whichever way, or has taken long. */
+    CompletableFuture<Done> firstTry() {
+        return firstTry;
     }
 
     boolean isServing() {
@@ -151,6 +161,7 @@ final class RollMembership {
                 revocations.askAnAgent(this::saveWhileServing);
                 turnToNextController();
             }
+            firstTry.complete(new Done());
         }
     }
 

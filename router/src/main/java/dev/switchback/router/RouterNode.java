@@ -21,7 +21,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** A running router. It listens at once, and answers 503 until it is on the roll. */
+/** A running router. It listens at once. If its first try to join the roll fails, it answers 503 until one succeeds. */
 public final class RouterNode implements AutoCloseable {
     // A router is scaled by running more of them. Each loop costs every agent two connections, and splits what would
     // share
@@ -83,13 +83,13 @@ public final class RouterNode implements AutoCloseable {
                         roll, routes, budget, forwarder, services, slowClients, turnstile, server.metrics());
                 ClientConnections connections =
                         new ClientConnections(budget, config.tls() != null, limits.clientTimeout());
-                return request -> {
+                return new EarlyRequests(roll.firstTry(), request -> {
                     connections.noteUsed(request.connection());
                     admit(request, server.door(), routes, roll);
                     if (!forPort.test(request)) {
                         api.handle(request);
                     }
-                };
+                });
             });
             listening = true;
         } finally {

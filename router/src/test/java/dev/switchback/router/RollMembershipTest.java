@@ -51,6 +51,15 @@ class RollMembershipTest extends RouterFixture {
     }
 
     @Test
+    void aWriteThatComesWhileItFirstJoinsWaitsForThat() throws IOException {
+        controller.lateMillis = 1_000;
+        otherController.lateMillis = controller.lateMillis;
+        launch(patient());
+
+        assertThat(send("PUT", KEY, "{\"pay\": 1}").body()).isEqualTo("{\"pay\": 1}");
+    }
+
+    @Test
     void aConfirmedEpochIsInUseAndAnOlderTableIsIgnored() throws IOException {
         start(patient());
         publish(5, 7, SPLIT);
