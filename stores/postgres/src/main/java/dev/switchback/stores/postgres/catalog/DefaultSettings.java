@@ -78,8 +78,7 @@ public final class DefaultSettings {
         properties.putAll(Map.of("loginTimeout", "30", "sslResponseTimeout", "30000"));
         properties.put("socketFactory", Omitting.class.getName());
         properties.put("socketFactoryArg", setting);
-        try (Connection connection =
-                        PrimarySearch.logIn(OmittingUnderTls.addedTo(login.getJdbcUrl()), properties);
+        try (Connection connection = PrimarySearch.logIn(OmittingUnderTls.addedTo(login.getJdbcUrl()), properties);
                 PreparedStatement statement = connection.prepareStatement(
                         "SELECT setting FROM pg_settings WHERE name = ? AND source <> 'client'")) {
             statement.setString(1, setting);
