@@ -58,18 +58,14 @@ final class IndexCheck implements AutoCloseable {
     }
 
     /** Absent until every shard has begun the round: the scan must see all their copies. */
-    static Optional<IndexCheck> begin(ServedIndex index, int shard, IndexOrders.Attached orders) {
+    static Optional<IndexCheck> begin(ServedIndex index, int shard, IndexOrders.Attached orders) throws InterruptedException {
         IndexLayout layout = orders.layout();
-        StringBuilder history = new StringBuilder();
-        for (int other = 0; other < index.slicing().shards(); other++) {
-            Optional<String> basis = index.feed(other).verification(layout.id()).basis(orders.verifyRound());
-            if (basis.isEmpty()) {
-                return Optional.empty();
-            }
-            history.append(basis.get());
+        String basis = index.basis(orders).read().orElse(null);
+        if (basis == null) {
+            return Optional.empty();
         }
         Mark ofIndex = index.store().mark(layout);
-        byte[] both = history.append(ofIndex.history()).toString().getBytes(StandardCharsets.UTF_8);
+        byte[] both = (basis + ofIndex.history()).getBytes(StandardCharsets.UTF_8);
         Mark now = new Mark(UUID.nameUUIDFromBytes(both).toString(), ofIndex.sequences());
         Mark since = index.feed(shard)
                 .verification(layout.id())

@@ -56,7 +56,6 @@ public final class IndexCourier {
     private final SlowStoreLimit slowStoreLimit = new SlowStoreLimit(System::nanoTime);
     private volatile boolean detached;
     private final Backlog backlog = new Backlog(System::nanoTime);
-    private volatile long lastTakenNanos = System.nanoTime();
     private volatile @Nullable Long drainedAsOfNanos;
 
     IndexCourier(ServedIndex index, int shard, IndexLayout layout, Executor threads) {
@@ -155,9 +154,8 @@ public final class IndexCourier {
         return asOf != null && System.nanoTime() - asOf < moment.toNanos() && !outage.hasFailed();
     }
 
-    /** For how long the outbox has held nothing but what writers handed over. */
-    Duration quiet() {
-        return Duration.ofNanos(System.nanoTime() - lastTakenNanos);
+    boolean isBehind() {
+        return backlog.exists() || index.orders().suspends(layout.id());
     }
 
     void takeSuspension() {
@@ -194,6 +192,10 @@ public final class IndexCourier {
      * @return false if some met an outsider's version, and have been posted again above it
      */
     boolean send(List<Feed.Entry> entries) {
+        return send(entries, false);
+    }
+
+    private boolean send(List<Feed.Entry> entries, boolean mayShareBulk) {
         if (entries.stream()
                 .map(Feed.Entry::source)
                 .anyMatch(source -> source != null && source.length() > SearchStore.SMALL_DOCUMENT_CHARS)) {
@@ -201,7 +203,7 @@ public final class IndexCourier {
         }
         boolean beingAdopted =
                 layout.design().adopted() != null && index.orders().serving() == null;
-        return write(beingAdopted ? sparing(entries) : entries, new HashMap<>());
+        return write(beingAdopted ? sparing(entries) : entries, mayShareBulk, new HashMap<>());
     }
 
     /**
@@ -235,11 +237,11 @@ public final class IndexCourier {
     }
 
     /** A rejected document is sent again, shorter each time, and at last as a tombstone. */
-    private boolean write(List<Feed.Entry> entries, Map<Feed.Stamp, Shortening> shortenings) {
-        Map<Integer, SearchStore.Refusal> refusals = store.write(
-                layout,
-                entries.stream().mapToLong(Feed.Entry::door).min().orElse(WriteAliases.FIRST),
-                documentsOf(entries));
+    private boolean write(List<Feed.Entry> entries, boolean mayShareBulk, Map<Feed.Stamp, Shortening> shortenings) {
+        long door = entries.stream().mapToLong(Feed.Entry::door).min().orElse(WriteAliases.FIRST);
+        Map<Integer, SearchStore.Refusal> refusals = mayShareBulk
+                ? index.bulks(layout).write(door, documentsOf(entries))
+                : store.write(layout, door, documentsOf(entries));
         List<Feed.Entry> misfits = new ArrayList<>(
                 entries.stream().filter(entry -> entry.failure() != null).toList());
         List<Feed.Entry> rejected = new ArrayList<>();
@@ -259,7 +261,7 @@ public final class IndexCourier {
         if (!misfits.isEmpty()) {
             feed.noteMisfits(layout.id(), misfits);
         }
-        return (rejected.isEmpty() || write(rejected, shortenings)) && landed;
+        return (rejected.isEmpty() || write(rejected, false, shortenings)) && landed;
     }
 
     /** Empty for a tombstone, whose key can be no id, and so has no document to hide. */
@@ -342,9 +344,6 @@ public final class IndexCourier {
         Feed.Batch batch = read(() -> feed.take(layout.id(), DOCUMENTS_AT_ONCE, load.held()));
         List<Feed.Entry> taken = batch.entries();
         backlog.noteTake(batch.more());
-        if (!taken.isEmpty()) {
-            lastTakenNanos = began;
-        }
         if (land(round, load, taken, began) && !batch.more()) {
             drainedAsOfNanos = began;
             round.answer(new Done());
@@ -389,7 +388,9 @@ public final class IndexCourier {
     }
 
     private boolean deliver(Rounds<Done>.Round round, List<Feed.Entry> documents) {
-        boolean landed = round.deliver(() -> outage.during(() -> send(documents)));
+        // After a failure each goes alone, so that no shard goes on failing for another's documents.
+        boolean mayShareBulk = !outage.hasFailed();
+        boolean landed = round.deliver(() -> outage.during(() -> send(documents, mayShareBulk)));
         // A cluster that is slow to say how it is, and yet takes writes, is not down.
         index.pulse(layout).outage().end();
         return landed;

@@ -44,7 +44,11 @@ final class IndexSources {
      * @param changed those that the layout may not match
      * @param silent those that gave no answer in time
      */
-    record Answers(List<Integer> changed, List<Integer> silent) {}
+    record Answers(List<Integer> changed, List<Integer> silent) {
+        boolean allMatch() {
+            return changed.isEmpty() && silent.isEmpty();
+        }
+    }
 
     /** @param fresh or else it is the last that was given */
     record Answer<T>(T value, boolean fresh) {}

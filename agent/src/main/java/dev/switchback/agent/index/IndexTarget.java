@@ -35,8 +35,10 @@ import org.jspecify.annotations.Nullable;
 /** One shard's part of an index, as its {@link Worker} sees it. The first shard's also switches searches. */
 final class IndexTarget implements WorkTarget, AutoCloseable {
 
-    private static final Duration TEND_INTERVAL = Duration.ofMillis(25);
-    private static final Duration LONGEST_TEND_INTERVAL = Duration.ofMillis(200);
+    /** Searches and waiting writers drain the outbox for themselves, so a shorter one would only make smaller batches. */
+    private static final Duration TEND_INTERVAL = Duration.ofMillis(200);
+
+    private static final Duration TEND_INTERVAL_WHILE_BEHIND = Duration.ofMillis(25);
 
     /** For what no watch notices, such as a change to our own tables by hand. The alias is put right as often. */
     private static final Duration BACKSTOP = Duration.ofSeconds(10);
@@ -270,14 +272,9 @@ final class IndexTarget implements WorkTarget, AutoCloseable {
         return seen().map(Feed.Seen::replicaLag).orElse(Duration.ZERO);
     }
 
-    /** It grows for as long as the outbox has held nothing but what routed writes brought with them. */
     @Override
     public Duration tendInterval() {
-        Duration quiet = index.couriers(shard)
-                .map(IndexCourier::quiet)
-                .min(Duration::compareTo)
-                .orElse(LONGEST_TEND_INTERVAL);
-        return Duration.ofNanos(Math.clamp(quiet.toNanos(), TEND_INTERVAL.toNanos(), LONGEST_TEND_INTERVAL.toNanos()));
+        return index.couriers(shard).anyMatch(IndexCourier::isBehind) ? TEND_INTERVAL_WHILE_BEHIND : TEND_INTERVAL;
     }
 
     private List<IndexReport.Condition> conditions(Feed.Seen seen) {
@@ -335,13 +332,16 @@ final class IndexTarget implements WorkTarget, AutoCloseable {
                         .filter(now -> !now.paused() && now.verifyRound() == due.verifyRound())
                         .isPresent();
         streams.limit(due.throttle(), index.slicing().shards());
-        if (!progressOf(seen, due).orElseThrow().facts().copied()) {
+        Feed.Progress progress = progressOf(seen, due).orElseThrow();
+        if (!progress.facts().copied()) {
             feed.divide(layout);
             streams.run(
                     name,
                     Pace.Work.INDEX,
                     filling.following(IndexPass.copy(feed, layout, index.courier(shard, due.layout()))),
                     wanted);
+        } else if (progress.round() >= due.verifyRound() && !index.basis(due).haveAllBegun()) {
+            return;
         } else if (IndexTrust.isRecorded(index, due.layout(), index.store().runs(due.layout()))) {
             worker.patiently(filling, wanted, feed.verification(layout)::armTriggers);
             if (!index.sources().changed(layout).join().isEmpty()) {

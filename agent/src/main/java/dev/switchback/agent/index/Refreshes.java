@@ -34,6 +34,8 @@ final class Refreshes {
     /** When the latest began, of those that have succeeded. */
     private @Nullable Long latestBeganNanos;
 
+    private long latestEndedNanos = System.nanoTime();
+
     Refreshes(SearchStore store, IndexLayout layout, Runnable drain, Executor threads) {
         this.drain = drain;
         this.store = store;
@@ -46,6 +48,11 @@ final class Refreshes {
     /** Whether searches see all that had committed at that time. */
     synchronized boolean cover(long nanos) {
         return latestBeganNanos != null && latestBeganNanos - nanos > 0;
+    }
+
+    /** When the latest refresh ended, or this time if that is later. */
+    synchronized long endedOr(long nanos) {
+        return latestEndedNanos - nanos > 0 ? latestEndedNanos : nanos;
     }
 
     /** Whether a search that came at that time would see all that it needs. */
@@ -75,6 +82,7 @@ final class Refreshes {
         synchronized (this) {
             if (!cover(began)) {
                 latestBeganNanos = began;
+                latestEndedNanos = System.nanoTime();
                 heardBeforeLatest = before;
             }
         }

@@ -43,12 +43,17 @@ final class Searches {
             "may be behind the move's new store, which does not answer; bring that back,"
                     + " run rollback --detach, or search with consistency=eventual";
 
+    /** What the searches that share one of a layout's refreshes ask of every shard, once for all of them. */
+    private record Questions(
+            LatestAnswer<IndexSources.Answers> changes, LatestAnswer<IndexSources.Answer<Long>> incomplete) {}
+
     private final ServedIndex index;
     private final Executor threads;
     private final LongSupplier patienceClockNanos;
     private final IndexTrust trust;
     private final Rounds<Feed.Fence> checks;
     private final Map<LayoutId, Refreshes> refreshes = new ConcurrentHashMap<>();
+    private final Map<LayoutId, Questions> questions = new ConcurrentHashMap<>();
     private final Map<IndexSuspension, ReturnOutlook> outlooks = new ConcurrentHashMap<>();
     private final Set<LayoutId> copied = ConcurrentHashMap.newKeySet();
     private final Queue<Long> underWaySinceNanos = new ConcurrentLinkedQueue<>();
@@ -105,9 +110,26 @@ final class Searches {
     Refreshes refreshes(IndexLayout layout) {
         refreshes.keySet().removeIf(id -> index.layout(id).isEmpty());
         return refreshes.computeIfAbsent(
+                layout.id(), _ -> new Refreshes(index.store(), layout, () -> drainAndAsk(layout), threads));
+    }
+
+    /** The shards answer while the index is refreshed. */
+    private void drainAndAsk(IndexLayout layout) {
+        var _ = questions(layout).changes().since(System.nanoTime());
+        index.drain(layout, shards(), DRAIN_PATIENCE);
+    }
+
+    private Questions questions(IndexLayout layout) {
+        questions.keySet().removeIf(id -> index.layout(id).isEmpty());
+        return questions.computeIfAbsent(
                 layout.id(),
-                _ -> new Refreshes(
-                        index.store(), layout, () -> index.drain(layout, shards(), DRAIN_PATIENCE), threads));
+                id -> new Questions(
+                        new LatestAnswer<>(
+                                () -> index.sources().ask(id, SearchRequest.STORE_LIMIT),
+                                IndexSources.Answers::allMatch),
+                        new LatestAnswer<>(
+                                () -> index.sources().incompleteRecords(id, SearchRequest.STORE_LIMIT),
+                                IndexSources.Answer::fresh)));
     }
 
     private IntStream shards() {
@@ -238,12 +260,13 @@ final class Searches {
             // What they were carrying may have reached the old store only now.
             fedAsOf = System.nanoTime();
         }
-        Duration forShards = request.eventual() ? null : SearchRequest.STORE_LIMIT;
-        CompletableFuture<IndexSources.Answers> asked = index.sources().ask(layout.id(), forShards);
         Refreshes shared = refreshes(layout);
         if (!request.eventual() && !shared.suffice(request, fedAsOf) && !awaitRefresh(shared, fence, patience)) {
             return Optional.empty();
         }
+        CompletableFuture<IndexSources.Answers> asked = request.eventual()
+                ? index.sources().ask(layout.id(), null)
+                : questions(layout).changes().since(fedAsOf);
         IndexSources.Answers answers = patience.await(_ -> asked).orElseThrow(() -> behind(layout, SILENT_SHARD));
         if (!request.eventual() && !answers.silent().isEmpty()) {
             return IndexTrust.awaitCatchUp(
@@ -257,8 +280,9 @@ final class Searches {
             throw unavailable("search_unavailable", "too many searches are running");
         }
         // After the refresh, whose drain has found what the index rejects.
-        CompletableFuture<IndexSources.Answer<Long>> counted =
-                index.sources().incompleteRecords(layout.id(), forShards);
+        CompletableFuture<IndexSources.Answer<Long>> counted = request.eventual()
+                ? index.sources().incompleteRecords(layout.id(), null)
+                : questions(layout).incomplete().since(shared.endedOr(fedAsOf));
         Optional<SearchStore.Result> found;
         try {
             found = trust.search(layout, request, patience);

@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 /** One search index, as this agent reaches it: the store, and each shard's feed and couriers, which open when first used. */
 final class ServedIndex {
 
+    private static final Duration LONGEST_WAIT_FOR_A_BULK = Duration.ofMillis(20);
+
     private record CourierId(int shard, LayoutId layout) {}
 
     private final SearchStore store;
@@ -35,6 +37,8 @@ final class ServedIndex {
     private final Map<Integer, Feed> feeds = new ConcurrentHashMap<>();
     private final Map<CourierId, IndexCourier> couriers = new ConcurrentHashMap<>();
     private final Map<LayoutId, IndexPulse> pulses = new ConcurrentHashMap<>();
+    private final Map<LayoutId, SharedBulks> bulks = new ConcurrentHashMap<>();
+    private final Map<LayoutId, RoundBasis> bases = new ConcurrentHashMap<>();
     private final IndexSources sources;
     private final Searches searches;
     private final @Nullable BiPredicate<List<String>, Version> resender;
@@ -80,7 +84,8 @@ final class ServedIndex {
         });
         couriers.values().forEach(IndexCourier::ordersChanged);
         searches.ordersChanged();
-        pulses.keySet().removeIf(id -> layout(id).isEmpty());
+        Stream.of(pulses, bulks, bases)
+                .forEach(byLayout -> byLayout.keySet().removeIf(id -> layout(id).isEmpty()));
     }
 
     /** Its couriers go on only for those who are waiting. */
@@ -144,6 +149,17 @@ final class ServedIndex {
 
     IndexPulse pulse(IndexLayout layout) {
         return pulses.computeIfAbsent(layout.id(), _ -> new IndexPulse(this, layout, threads));
+    }
+
+    SharedBulks bulks(IndexLayout layout) {
+        return bulks.computeIfAbsent(layout.id(), _ -> new SharedBulks(store, layout, LONGEST_WAIT_FOR_A_BULK));
+    }
+
+    RoundBasis basis(IndexOrders.Attached attached) {
+        long round = attached.verifyRound();
+        return bases.compute(
+                attached.layout().id(),
+                (id, last) -> last != null && last.round() == round ? last : new RoundBasis(this, id, round, threads));
     }
 
     /** One for each attached layout. */

@@ -9,11 +9,13 @@ import org.jspecify.annotations.Nullable;
  * @param adopted the concrete index that {@link IndexPlan#existing} names
  * @param versionBase no document of it has a higher {@code _version}; 0 for a new index
  * @param predecessor absent for a first layout, and for a rebuild that 0.6 began
+ * @param scansWholeShards false for a layout that 0.6 began, whose agents may have done their parts of a round by other slices
  */
 public record IndexDesign(
         @Nullable String adopted,
         long versionBase,
-        @Nullable Predecessor predecessor) {
+        @Nullable Predecessor predecessor,
+        boolean scansWholeShards) {
     /**
      * The layout that served when a rebuild began.
      *
@@ -21,6 +23,10 @@ public record IndexDesign(
      * @param traits a hash of each setting and each parameter of its mappings, by which a later change is told
      */
     public record Predecessor(String carriedSettings, List<Integer> traits) {}
+
+    public IndexDesign(@Nullable String adopted, long versionBase, @Nullable Predecessor predecessor) {
+        this(adopted, versionBase, predecessor, true);
+    }
 
     public IndexDesign(@Nullable String adopted, long versionBase) {
         this(adopted, versionBase, null);

@@ -152,7 +152,7 @@ final class OpenSearchStore implements SearchStore {
     @Override
     public Scan scanWithDigests(
             IndexLayout layout, int slice, int slices, @Nullable Mark since, BooleanSupplier areSmall) {
-        return new SlicedScan(cluster, primaries(layout), layout.concreteIndex(), slice, slices, since, areSmall);
+        return new SlicedScan(cluster, primaries(layout), layout, slice, slices, since, areSmall);
     }
 
     @Override

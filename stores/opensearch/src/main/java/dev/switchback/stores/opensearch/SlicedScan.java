@@ -1,5 +1,6 @@
 package dev.switchback.stores.opensearch;
 
+import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.stores.api.SearchStore;
 import dev.switchback.stores.api.SearchStore.Document;
 import dev.switchback.stores.api.SearchStore.Listed;
@@ -18,8 +19,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 /**
  * One slice of an index. Each of its shards is read in stretches of sequence numbers, side by side, since one scroll
- * keeps only one processor busy. A stretch lies together on disk. OpenSearch's own slices do not, and read five times
- * as slowly, so they are used only where several agents must agree on the parts of one shard.
+ * keeps only one processor busy. A stretch lies together on disk. OpenSearch's own slices do not, and each of their
+ * pages walks all of the shard's ids. So a slice has whole shards, and is empty if there are too few to go round.
  */
 final class SlicedScan implements SearchStore.Scan {
     private static final int PAGES_PER_STRETCH = 10;
@@ -38,23 +39,25 @@ final class SlicedScan implements SearchStore.Scan {
     SlicedScan(
             Cluster cluster,
             Primaries primaries,
-            String index,
+            IndexLayout layout,
             int slice,
             int slices,
             @Nullable Mark since,
             BooleanSupplier areSmall) {
         this.primaries = primaries;
         this.alias = primaries.refresh();
+        String index = layout.concreteIndex();
         // Beside its index, the alias must exist, but its filter does not apply.
         String target = alias + "," + index;
         IndexShards shards = IndexShards.of(cluster, index);
+        int parts = layout.design().scansWholeShards() ? Math.min(slices, shards.count()) : slices;
         // After the extents are known, so that it speaks for every document within them.
-        boolean sources = areSmall.getAsBoolean();
+        boolean sources = slice < parts && areSmall.getAsBoolean();
         int pageSize = sources ? Math.min(SOURCES_PER_PAGE, shards.pageSize()) : shards.pageSize();
-        for (int shard = slice % shards.count(); shard < shards.count(); shard += slices) {
+        for (int shard = slice % shards.count(); slice < parts && shard < shards.count(); shard += parts) {
             ObjectNode search =
                     Reply.JSON.createObjectNode().put("size", pageSize).put("_source", sources);
-            int sharers = Math.max(1, Math.ceilDiv(slices - shard, shards.count()));
+            int sharers = Math.max(1, Math.ceilDiv(parts - shard, shards.count()));
             if (sharers > 1) {
                 search.putObject("slice").put("id", slice / shards.count()).put("max", sharers);
             }
@@ -71,7 +74,7 @@ final class SlicedScan implements SearchStore.Scan {
             }
         }
         unfinished = new AtomicInteger(unopened.size());
-        readers = new Semaphore(Math.max(1, MOST_OPEN_SCROLLS / slices));
+        readers = new Semaphore(Math.max(1, MOST_OPEN_SCROLLS / parts));
     }
 
     /** The last has no end, so they cover the shard whatever its extent really is. It has no sources. */
