@@ -20,12 +20,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Refreshes {
 
-    private static final Duration SHORTEST_REST = Duration.ofMillis(50);
-    private static final Duration LONGEST_REST = Duration.ofSeconds(1);
-
     private final SearchStore store;
     private final IndexLayout layout;
     private final Runnable drain;
+    private final RefreshPace pace;
     private final Rounds<Done> rounds;
     private final AtomicLong steps = new AtomicLong();
     private final HeardBookmarks heard = new HeardBookmarks();
@@ -36,7 +34,8 @@ final class Refreshes {
 
     private long latestEndedNanos = System.nanoTime();
 
-    Refreshes(SearchStore store, IndexLayout layout, Runnable drain, Executor threads) {
+    Refreshes(SearchStore store, IndexLayout layout, int shards, Runnable drain, Executor threads) {
+        this.pace = new RefreshPace(shards);
         this.drain = drain;
         this.store = store;
         this.layout = layout;
@@ -102,7 +101,6 @@ final class Refreshes {
     private void refreshAndRest(Rounds<Done>.Round round) {
         Duration took = round.deliver(this::refreshNow);
         round.answer(new Done());
-        // A server that is short of processors gets as long again for the searches themselves.
-        LockSupport.parkNanos(Math.clamp(took.toNanos(), SHORTEST_REST.toNanos(), LONGEST_REST.toNanos()));
+        LockSupport.parkNanos(pace.restAfter(took).toNanos());
     }
 }

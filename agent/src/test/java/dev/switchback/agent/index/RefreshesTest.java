@@ -37,6 +37,7 @@ class RefreshesTest {
         return new Refreshes(
                 IndexOutageTest.fake(SearchStore.class, answers),
                 new IndexLayout(new LayoutId(5), null, new IndexDesign("staff", 0)),
+                1,
                 () -> {},
                 Thread::startVirtualThread);
     }

@@ -272,6 +272,31 @@ class SearchesTest {
     }
 
     @Test
+    void searchesThatShareARefreshShareItsQuestionToTheShards() throws Exception {
+        AtomicInteger questions = new AtomicInteger();
+        FutureTask<SearchReply> search = waitingSearch();
+        index.sources().changed(OLD.id()).join();
+        shardSays = () -> questions.incrementAndGet() > 0;
+        searches.refreshes(NEW).refreshNow();
+        while (questions.get() == 0) {
+            Thread.onSpinWait();
+        }
+        fence.set(openAt(NEW));
+
+        assertThat(search.get().layout()).isEqualTo("new");
+        assertThat(questions).hasValue(1);
+    }
+
+    @Test
+    void whatAShardSaidForAnEarlierSearchDoesNotCount() throws InterruptedException {
+        fence.set(openAt(NEW));
+        searches.search(ORDINARY);
+        shardSays = () -> false;
+
+        assertThat(refusalOf(ORDINARY)).isInstanceOf(ProblemException.class);
+    }
+
+    @Test
     void aLayoutAnswersByNameOnlyOnceItIsCopied() throws InterruptedException {
         SearchRequest named = new SearchRequest("staff", Map.of(), "", false, "new");
         copied = false;

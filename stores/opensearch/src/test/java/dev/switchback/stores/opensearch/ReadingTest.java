@@ -10,6 +10,7 @@ import static dev.switchback.stores.opensearch.Fixtures.pointAlias;
 import static dev.switchback.stores.opensearch.Fixtures.tombstone;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.protocol.search.IndexDesign;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.stores.api.SearchStore;
 import dev.switchback.stores.api.SearchStore.Document;
@@ -93,8 +94,15 @@ class ReadingTest extends OnAServer {
         IndexLayout layout = layout(building("sliced", "{'number_of_shards':3}", MAPPINGS), 1);
         store.create(layout, () -> true);
         store.write(layout, WriteAliases.FIRST, many(200));
+        IndexLayout ofLastRelease = new IndexLayout(layout.id(), layout.plan(), new IndexDesign(null, 0, null, false));
         for (int slices = 1; slices <= 10; slices++) {
             assertThat(scanned(store, layout, slices, null)).containsExactlyInAnyOrderElementsOf(many(200));
+            assertThat(scanned(store, ofLastRelease, slices, null)).containsExactlyInAnyOrderElementsOf(many(200));
+        }
+        try (SearchStore.Scan whole = store.scan(layout, 3, 4, null);
+                SearchStore.Scan shared = store.scan(ofLastRelease, 3, 4, null)) {
+            assertThat(whole.ended()).isTrue();
+            assertThat(shared.next()).isNotEmpty();
         }
     }
 
