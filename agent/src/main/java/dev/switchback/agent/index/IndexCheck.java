@@ -58,7 +58,8 @@ final class IndexCheck implements AutoCloseable {
     }
 
     /** Absent until every shard has begun the round: the scan must see all their copies. */
-    static Optional<IndexCheck> begin(ServedIndex index, int shard, IndexOrders.Attached orders) throws InterruptedException {
+    static Optional<IndexCheck> begin(ServedIndex index, int shard, IndexOrders.Attached orders)
+            throws InterruptedException {
         IndexLayout layout = orders.layout();
         String basis = index.basis(orders).read().orElse(null);
         if (basis == null) {

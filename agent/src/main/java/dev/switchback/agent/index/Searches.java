@@ -110,7 +110,9 @@ final class Searches {
     Refreshes refreshes(IndexLayout layout) {
         refreshes.keySet().removeIf(id -> index.layout(id).isEmpty());
         return refreshes.computeIfAbsent(
-                layout.id(), _ -> new Refreshes(index.store(), layout, index.slicing().shards(), () -> drainAndAsk(layout), threads));
+                layout.id(),
+                _ -> new Refreshes(
+                        index.store(), layout, index.slicing().shards(), () -> drainAndAsk(layout), threads));
     }
 
     /** The shards answer while the index is refreshed. */
