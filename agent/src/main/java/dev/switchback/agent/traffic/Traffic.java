@@ -7,7 +7,6 @@ import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.ListRequest;
 import dev.switchback.protocol.data.Operation;
-import dev.switchback.protocol.data.RecordResult;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.stores.api.Answers;
 import dev.switchback.stores.api.Authority;
@@ -17,7 +16,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -42,7 +40,6 @@ public final class Traffic {
     private static final int GROUPS_IN_A_SERVER = 12;
 
     private static final int LONGEST_PAUSE_MILLIS = 50;
-    private static final int SKIPPED_AT_ONCE = 200;
 
     /** A call costs the store far more than a record in it, and in a move a write waits for the other store anyway. */
     private static final Duration HEAD_START_IN_A_MOVE = Duration.ofMillis(3);
@@ -158,7 +155,7 @@ public final class Traffic {
     public CompletableFuture<DataReply> list(ListRequest request) {
         Pending pending = Pending.of(List.of());
         return admission.admit(0, () -> {
-            onceInTurn(lists, pending, () -> page(request));
+            onceInTurn(lists, pending, () -> new Pages(authority, confirmer, slicing, shard).page(request));
             return pending.reply();
         });
     }
@@ -176,41 +173,6 @@ public final class Traffic {
     public void retire() {
         writes.dismissAll();
         reads.dismissAll();
-    }
-
-    /** A server may hold several links' records, and only an empty page means that this one has no more. */
-    private CompletableFuture<DataReply> page(ListRequest request) {
-        try {
-            ListRequest rest = request;
-            while (true) {
-                Answers answers = slicing.target() == null ? authority.list(rest) : authority.listOfLink(rest);
-                if (!(answers.replies().getFirst() instanceof DataReply.Served(List<RecordResult> found))
-                        || found.isEmpty()
-                        || slicing.target() == null) {
-                    return confirmer.confirm(request, answers);
-                }
-                List<RecordResult> own = found.stream()
-                        .filter(each -> each.outcome() == RecordResult.Outcome.PASSED
-                                || slicing.sliceOf(Objects.requireNonNull(each.key()))
-                                                .shard()
-                                        == shard)
-                        .limit(request.limit())
-                        .toList();
-                if (!own.isEmpty()) {
-                    return confirmer.confirm(
-                            request, new Answers(List.of(new DataReply.Served(own)), answers.mirrored()));
-                }
-                rest = new ListRequest(
-                        request.dataset(),
-                        shard,
-                        request.epochs(),
-                        found.getLast().key(),
-                        Math.max(request.limit(), SKIPPED_AT_ONCE),
-                        request.shapedAt());
-            }
-        } catch (StoreException e) {
-            return CompletableFuture.completedFuture(failedRead(e));
-        }
     }
 
     /** A read that goes along with the writes costs no call of its own. */
@@ -246,14 +208,14 @@ public final class Traffic {
         try {
             answer(group, confirmer.confirm(group, authority.read(operationsOf(group))));
         } catch (StoreException e) {
-            if (isTooLarge(e) && group.size() > 1) {
+            if (FailedCalls.isTooLarge(e) && group.size() > 1) {
                 readApartUntilNanos = System.nanoTime() + READ_APART_FOR.toNanos();
                 group.forEach(this::readApart);
             } else if (e.kind() == StoreException.Kind.REJECTED && group.size() > 1) {
                 read(group.subList(0, group.size() / 2));
                 read(group.subList(group.size() / 2, group.size()));
             } else {
-                group.forEach(pending -> pending.answer(failedRead(e)));
+                group.forEach(pending -> pending.answer(FailedCalls.ofRead(e)));
             }
         }
     }
@@ -307,8 +269,8 @@ public final class Traffic {
                 writes.goSingly(WRITE_SINGLY_FOR);
             }
             boolean oneIsAtFault = e.kind() == StoreException.Kind.REJECTED || e.kind() == StoreException.Kind.FAILED;
-            if ((isTooLarge(e) || oneIsAtFault) && group.size() > 1) {
-                return tryInParts(group, isTooLarge(e) ? 1 : Math.ceilDiv(group.size(), 2), rowWait);
+            if ((FailedCalls.isTooLarge(e) || oneIsAtFault) && group.size() > 1) {
+                return tryInParts(group, FailedCalls.isTooLarge(e) ? 1 : Math.ceilDiv(group.size(), 2), rowWait);
             }
             if (e.kind() == StoreException.Kind.CONTENDED) {
                 return group;
@@ -336,7 +298,7 @@ public final class Traffic {
                         .confirm(List.of(pending), authority.read(pending.operations()))
                         .getFirst();
             } catch (StoreException e) {
-                return CompletableFuture.completedFuture(failedRead(e));
+                return CompletableFuture.completedFuture(FailedCalls.ofRead(e));
             }
         });
     }
@@ -351,7 +313,7 @@ public final class Traffic {
     }
 
     private CompletableFuture<DataReply> failed(Pending write, StoreException e) {
-        return confirmer.confirmFailure(write, e, failedWrite(e));
+        return confirmer.confirmFailure(write, e, FailedCalls.ofWrite(e));
     }
 
     private void onceInTurn(Semaphore turns, Pending pending, Supplier<CompletableFuture<DataReply>> call) {
@@ -452,36 +414,5 @@ public final class Traffic {
             operations.add(pending.operations().getFirst());
         }
         return operations;
-    }
-
-    private static boolean isTooLarge(StoreException e) {
-        return e.code().equals(StoreException.TOO_LARGE);
-    }
-
-    private static DataReply failedRead(StoreException e) {
-        if (isTooLarge(e)) {
-            return DataReply.failed(502, "reply_too_large", e.getMessage());
-        }
-        return e.kind() == StoreException.Kind.LOST
-                ? DataReply.failed(503, "store_unreachable", e.getMessage())
-                : failedWrite(e);
-    }
-
-    private static DataReply failedWrite(StoreException e) {
-        return switch (e.kind()) {
-            case REJECTED ->
-                DataReply.failed(
-                        switch (e.code()) {
-                            case "bad_key" -> 400;
-                            case StoreException.TOO_LARGE -> 413;
-                            case "unique_violation", "foreign_key_violation" -> 409;
-                            default -> 422;
-                        },
-                        e.code(),
-                        e.writersMessage());
-            case LOST -> DataReply.failed(504, e.code(), e.getMessage());
-            case UNREACHABLE, CONTENDED, NOT_READY -> DataReply.failed(503, e.code(), e.getMessage());
-            case FAILED -> DataReply.failed(503, "store_error", e.getMessage());
-        };
     }
 }

@@ -28,16 +28,30 @@ final class HandedDocuments {
                 : byLayout(List.of(new Handed(parts, version)), keyWidth);
     }
 
+    /** For a call of serve that has committed. */
+    static Map<LayoutId, List<Feed.Entry>> ofGroup(List<ResultRow> rows, int keyWidth) {
+        List<Handed> handed = new ArrayList<>();
+        for (ResultRow row : rows) {
+            if (row.outcome().equals(ResultRow.STORED)) {
+                if (row.key() == null || row.wroteMore()) {
+                    return Map.of();
+                }
+                handed.add(new Handed(row.key(), row.version()));
+            }
+        }
+        return byLayout(handed, keyWidth);
+    }
+
     /** The part for a document is null where the record has none. */
     static @Nullable List<String> parts(@Nullable Array handed) throws SQLException {
         return handed == null ? null : Arrays.asList((String[]) handed.getArray());
     }
 
     /** What one record was given at this version. */
-    record Handed(List<String> parts, Version version) {}
+    private record Handed(List<String> parts, Version version) {}
 
     /** Only the layouts that have a document of each record. One may have been suspended between two. */
-    static Map<LayoutId, List<Feed.Entry>> byLayout(List<Handed> records, int keyWidth) {
+    private static Map<LayoutId, List<Feed.Entry>> byLayout(List<Handed> records, int keyWidth) {
         Map<LayoutId, List<Feed.Entry>> documents = new HashMap<>();
         for (Handed handed : records) {
             List<String> parts = handed.parts();

@@ -31,7 +31,7 @@ final class LoneCalls {
     private static final String UNDEFINED_FUNCTION = "42883";
 
     /** Each call that finds no function leaves an error in the server's log. */
-    private static final Duration BETWEEN_TRIES = Duration.ofSeconds(10);
+    static final Duration BETWEEN_TRIES = Duration.ofSeconds(10);
 
     private final String read;
     private final String write;

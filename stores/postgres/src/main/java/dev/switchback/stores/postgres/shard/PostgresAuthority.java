@@ -1,32 +1,24 @@
 package dev.switchback.stores.postgres.shard;
 
 import dev.switchback.protocol.Epoch;
-import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.Route;
-import dev.switchback.protocol.Version;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.ListRequest;
 import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.data.RecordResult;
 import dev.switchback.stores.api.Answers;
 import dev.switchback.stores.api.Authority;
-import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.jdbc.CodeSwapGate;
 import dev.switchback.stores.postgres.jdbc.CommitMode;
 import dev.switchback.stores.postgres.jdbc.Errors;
-import dev.switchback.stores.postgres.jdbc.FurtherRecords;
-import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.ReplyLimit;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.jdbc.Unconfirmed;
 import dev.switchback.stores.postgres.sql.Sql;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
-import java.sql.ResultSet;
-import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +28,6 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,21 +42,6 @@ final class PostgresAuthority implements Authority {
     /** Other requests may be queueing behind the one that waits. */
     private static final Duration STANDBYS_WAIT = Duration.ofMillis(1_500);
 
-    /** Each call that the store declines costs a further one. */
-    private static final Duration DECLINES_FOR = Duration.ofSeconds(10);
-
-    /** Renewed by each long group that the store cannot fold. */
-    private static final Duration UNFOLDED_FOR = Duration.ofSeconds(1);
-
-    /** The other requests of a group can wait for so many rounds of storing. */
-    private static final int FEW_ROUNDS = 4;
-
-    private static final Set<String> APPLIED = Set.of("CREATED", "UPDATED", "DELETED");
-    private static final String MIRRORED = "MIRRORED";
-    private static final String UNSETTLED = "UNSETTLED";
-    private static final String ROUNDS = "ROUNDS";
-    private static final String STORED = "STORED";
-
     private final DatasetShard datasetShard;
     private final CommitMode ending;
     private final CodeSwapGate codeSwapGate;
@@ -75,8 +51,7 @@ final class PostgresAuthority implements Authority {
     private final String listWithOptions;
     private final String write;
     private final String serve;
-    private volatile long declinesUntilNanos = System.nanoTime();
-    private volatile long unfoldedUntilNanos = System.nanoTime();
+    private final TickOutlook outlook = new TickOutlook();
 
     PostgresAuthority(DatasetShard datasetShard, CommitMode ending) {
         this.datasetShard = datasetShard;
@@ -91,37 +66,6 @@ final class PostgresAuthority implements Authority {
                 template.fill("${code}.write(?::text[], ?::text[], ?, ?::text[], ?::text[], ?::text[], ?, ?)"));
         serve = template.fill(
                 "SELECT * FROM ${code}.serve(?::text[], ?::text[], ?, ?::text[], ?::text[], ?::text[], ?, ?)");
-    }
-
-    /** {@code number} counts the operations from 1. Only a row with the number 0 has {@code wroteMore}. */
-    private record Row(
-            int number,
-            String outcome,
-            Version version,
-            @Nullable String record,
-            @Nullable List<String> key,
-            boolean wroteMore) {
-        static Row read(ResultSet row) throws SQLException {
-            return new Row(
-                    row.getInt(1),
-                    row.getString(2),
-                    new Version(new Epoch(row.getLong(3)), row.getLong(4)),
-                    row.getString(5),
-                    STORED.equals(row.getString(2)) ? HandedDocuments.parts(row.getArray(6)) : Parcels.texts(row, 6),
-                    row.getInt(1) == 0 && FurtherRecords.wereWritten(row));
-        }
-
-        boolean isResult() {
-            return !outcome.equals(MIRRORED) && !outcome.equals(UNSETTLED);
-        }
-
-        boolean isApplied() {
-            return APPLIED.contains(outcome);
-        }
-
-        RecordResult result() {
-            return new RecordResult(RecordResult.Outcome.valueOf(outcome), key, version, record);
-        }
     }
 
     @Override
@@ -218,7 +162,7 @@ final class PostgresAuthority implements Authority {
             return Optional.empty();
         }
         List<Operation> all = Stream.concat(writes.stream(), gets.stream()).toList();
-        List<Row> rows = writing(
+        List<ResultRow> rows = writing(
                 writes,
                 all.size() == 1,
                 allowed -> Errors.unlessUndefined(
@@ -234,51 +178,31 @@ final class PostgresAuthority implements Authority {
                                 texts(writes, each -> tags(each.ifNoneMatch())),
                                 (int) rowWait.toMillis(),
                                 allowed),
-                        List::of));
+                        () -> {
+                            outlook.noteEarlierRelease();
+                            return List.of();
+                        }));
         if (rows.isEmpty()) {
-            declinesUntilNanos = System.nanoTime() + DECLINES_FOR.toNanos();
+            outlook.noteDeclined();
             return Optional.empty();
         }
-        long rounds = withOutcome(rows, ROUNDS).getFirst().version().counter();
-        if (rounds > FEW_ROUNDS && rounds > writes.size() / FEW_ROUNDS) {
-            unfoldedUntilNanos = System.nanoTime() + UNFOLDED_FOR.toNanos();
-        }
-        List<Row> replies = rows.subList(rows.size() - all.size(), rows.size());
+        outlook.noteRounds(ResultRow.roundsIn(rows), writes.size());
+        List<ResultRow> replies = rows.subList(rows.size() - all.size(), rows.size());
         // A refusal waits for whatever the outbox holds of its record.
-        boolean allApplied = replies.subList(0, writes.size()).stream().allMatch(Row::isApplied);
+        boolean allApplied = replies.subList(0, writes.size()).stream().allMatch(ResultRow::isApplied);
+        int keyWidth = writes.getFirst().key().size();
         return Optional.of(new Answers(
-                separately(replies).replies(),
-                null,
-                allApplied
-                        ? documents(
-                                withOutcome(rows, STORED),
-                                writes.getFirst().key().size())
-                        : Map.of()));
-    }
-
-    private static List<Row> withOutcome(List<Row> rows, String outcome) {
-        return rows.stream().filter(row -> row.outcome().equals(outcome)).toList();
-    }
-
-    private static Map<LayoutId, List<Feed.Entry>> documents(List<Row> stored, int keyWidth) {
-        List<HandedDocuments.Handed> handed = new ArrayList<>();
-        for (Row row : stored) {
-            if (row.key() == null || row.wroteMore()) {
-                return Map.of();
-            }
-            handed.add(new HandedDocuments.Handed(row.key(), row.version()));
-        }
-        return HandedDocuments.byLayout(handed, keyWidth);
+                separately(replies).replies(), null, allApplied ? HandedDocuments.ofGroup(rows, keyWidth) : Map.of()));
     }
 
     @Override
     public boolean takesReadsAlong() {
-        return ending.equals(CommitMode.BY_ITSELF) && System.nanoTime() - declinesUntilNanos >= 0;
+        return ending.equals(CommitMode.BY_ITSELF) && outlook.isServed();
     }
 
     @Override
     public boolean foldsWrites() {
-        return takesReadsAlong() && System.nanoTime() - unfoldedUntilNanos >= 0;
+        return takesReadsAlong() && outlook.isFolded();
     }
 
     @Override
@@ -286,7 +210,7 @@ final class PostgresAuthority implements Authority {
         return together(() -> callWrite(writes, true, rowWait));
     }
 
-    private List<Row> callWrite(List<Operation> writes, boolean atomic, Duration rowWait) {
+    private List<ResultRow> callWrite(List<Operation> writes, boolean atomic, Duration rowWait) {
         return writing(
                 writes,
                 atomic || writes.size() == 1,
@@ -336,19 +260,20 @@ final class PostgresAuthority implements Authority {
         }
     }
 
-    private List<Row> call(Supplier<Session> sessions, String sql, @Nullable Object... parameters) {
+    private List<ResultRow> call(Supplier<Session> sessions, String sql, @Nullable Object... parameters) {
         return call(CommitMode.BY_ITSELF, sessions, sql, parameters);
     }
 
-    private List<Row> call(CommitMode end, Supplier<Session> sessions, String sql, @Nullable Object... parameters) {
-        List<Row> rows = call(sessions, session -> {
-            List<Row> found = end.of(session, () -> session.query(sql, Row::read, parameters));
-            if (found.stream().anyMatch(Row::isApplied)) {
+    private List<ResultRow> call(
+            CommitMode end, Supplier<Session> sessions, String sql, @Nullable Object... parameters) {
+        List<ResultRow> rows = call(sessions, session -> {
+            List<ResultRow> found = end.of(session, () -> session.query(sql, ResultRow::read, parameters));
+            if (found.stream().anyMatch(ResultRow::isApplied)) {
                 session.noteCommitWaited();
             }
             return found;
         });
-        rows.sort(Comparator.comparingInt(Row::number));
+        rows.sort(Comparator.comparingInt(ResultRow::number));
         return rows;
     }
 
@@ -409,27 +334,29 @@ final class PostgresAuthority implements Authority {
         return new Answers(List.of(reply), answer.mirrored(), answer.documents());
     }
 
-    private Answers separately(List<Row> rows) {
+    private Answers separately(List<ResultRow> rows) {
         DataReply stale = rows.stream().anyMatch(row -> row.outcome().equals("STALE")) ? stale() : null;
         return new Answers(
                 rows.stream()
-                        .filter(Row::isResult)
+                        .filter(ResultRow::isResult)
                         .map(row -> switch (row.outcome()) {
                             case "STALE" -> Objects.requireNonNull(stale);
                             case "NOT_FOUND", "PRECONDITION_FAILED", "EPOCH_OWED" -> refusal(row.outcome(), "");
                             default -> new DataReply.Served(List.of(row.result()));
                         })
                         .toList(),
-                mirrored(rows));
+                ResultRow.mirrored(rows));
     }
 
-    private Answers together(Supplier<List<Row>> call) {
+    private Answers together(Supplier<List<ResultRow>> call) {
         try {
-            List<Row> rows = call.get();
+            List<ResultRow> rows = call.get();
             return new Answers(
-                    List.of(new DataReply.Served(
-                            rows.stream().filter(Row::isResult).map(Row::result).toList())),
-                    mirrored(rows));
+                    List.of(new DataReply.Served(rows.stream()
+                            .filter(ResultRow::isResult)
+                            .map(ResultRow::result)
+                            .toList())),
+                    ResultRow.mirrored(rows));
         } catch (StoreException e) {
             if (!e.code().equals(Errors.OPERATION_REFUSED)) {
                 throw e;
@@ -443,19 +370,6 @@ final class PostgresAuthority implements Authority {
                                             words.get(0), " (operation " + words.get(1) + "), so nothing was applied")),
                     words.size() < 3 ? null : new Answers.Mirrored(Set.of()));
         }
-    }
-
-    /** The row that says so has the number 0. */
-    private static Answers.@Nullable Mirrored mirrored(List<Row> rows) {
-        return rows.isEmpty() || !rows.getFirst().outcome().equals(MIRRORED)
-                ? null
-                : new Answers.Mirrored(
-                        rows.stream()
-                                .filter(row -> row.outcome().equals(UNSETTLED))
-                                .map(row -> row.number() - 1)
-                                .collect(Collectors.toSet()),
-                        null,
-                        rows.getFirst().wroteMore());
     }
 
     private static DataReply refusal(String outcome, String which) {
