@@ -5,6 +5,7 @@ import dev.switchback.agent.throttle.WriteLatency;
 import dev.switchback.agent.worker.ShardOrLink.Sighting;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.orders.AgentReport;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
@@ -22,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
@@ -53,6 +55,11 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
     private final Streams streams;
 
     private final AtomicBoolean callFailed = new AtomicBoolean();
+
+    // The look after a step reads the catalog afresh, for up to 0.4 s. So in one store, what follows these two does not wait for it.
+    private final AtomicReference<@Nullable LayoutId> justMirrored = new AtomicReference<>();
+    private final AtomicBoolean justAttached = new AtomicBoolean();
+
     private final Trouble applying;
     private final Trouble filling;
     private final Trouble building;
@@ -310,12 +317,30 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
             try {
                 // A step that went on under earlier orders could not say who is in its way, so it begins again.
                 BooleanSupplier wanted = () -> asked().epoch().equals(epoch) && applying.isUnder(asked());
-                worker.patiently(applying, wanted, attempt -> shard.apply(current, attempt));
+                worker.patiently(applying, wanted, attempt -> {
+                    shard.apply(current, attempt);
+                    noteIfMirroringBegan(seen, current.migration());
+                });
             } finally {
                 adopting = false;
             }
             loops.awaitFreshLook();
         }
+    }
+
+    private void noteIfMirroringBegan(Sighting before, @Nullable MigrationOrders migration) {
+        if (migration != null
+                && migration.stage() == MigrationOrders.Stage.MIRRORING
+                && migration.move() == null
+                && migration.amendment() == null
+                && before.look().filter(ShardTarget::hasOneLayout).isPresent()) {
+            justMirrored.set(migration.layout().id());
+            loops.looked();
+        }
+    }
+
+    private static boolean hasOneLayout(Look look) {
+        return look.facts().mirror() == null && look.facts().move() == null;
     }
 
     @Override
@@ -325,6 +350,7 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
         if (migration == null || sightedRound != migration.verifyRound()) {
             return;
         }
+        copyUntilALookShowsTheMirror();
         Look look = latest().orElse(null);
         MirrorFacts facts = look == null ? null : look.facts().mirror();
         if ((look != null && facts != null && look.outdated())
@@ -338,11 +364,11 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
             }
             return;
         }
-        if (look == null || facts == null || !isWanted(facts) || !isMirroring(look.facts())) {
+        if (look == null || facts == null || !isWanted(facts.layout()) || !isMirroring(look.facts())) {
             return;
         }
         BooleanSupplier wanted =
-                () -> isWanted(facts) && asked().verifyRound() == migration.verifyRound() && !isSuspended();
+                () -> isWanted(facts.layout()) && asked().verifyRound() == migration.verifyRound() && !isSuspended();
         if (!facts.copied()) {
             mirror.divide();
             worker.patiently(filling, wanted, attempt -> mirror.beginRound(current, attempt));
@@ -351,7 +377,13 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
             IntUnaryOperator follower = size -> leavesVerificationForTheBuild(migration) ? 0 : mirror.verify(size);
             streams.run(name(), work, filling.following(mirror::copy), follower, wanted);
         } else if (!look.attached()) {
-            worker.patiently(filling, wanted, attempt -> mirror.attach(current, attempt));
+            worker.patiently(filling, wanted, attempt -> {
+                mirror.attach(current, attempt);
+                if (migration.move() == null) {
+                    justAttached.set(true);
+                    loops.looked();
+                }
+            });
         } else if (facts.verifiedRound() < migration.verifyRound()) {
             worker.patiently(filling, wanted, attempt -> mirror.beginRound(current, attempt));
             streams.run(name(), Pace.Work.VERIFY, filling.following(mirror::verify), wanted);
@@ -365,6 +397,18 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
         loops.awaitFreshLook();
     }
 
+    /** With no verification, whose round needs what that look reads. */
+    private void copyUntilALookShowsTheMirror() throws InterruptedException {
+        LayoutId layout = justMirrored.getAndSet(null);
+        BooleanSupplier wanted = () -> layout != null
+                && isWanted(layout)
+                && latest().filter(ShardTarget::hasOneLayout).isPresent();
+        if (wanted.getAsBoolean()) {
+            mirror.divide();
+            streams.run(name(), Pace.Work.COPY, filling.following(mirror::copy), wanted);
+        }
+    }
+
     /** Building the constraints needs the whole copy and takes one processor, so the others should have work left by then. */
     private boolean leavesVerificationForTheBuild(MigrationOrders migration) {
         return migration.throttle().maxRecordsPerSecond() == 0
@@ -374,9 +418,10 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
     }
 
     private void build() throws InterruptedException {
-        Look look = latest().filter(Look::attached).orElse(null);
+        boolean attached = justAttached.getAndSet(false);
+        Look look = latest().filter(seen -> attached || seen.attached()).orElse(null);
         MirrorFacts facts = look == null ? null : look.facts().mirror();
-        if (look != null && facts != null && (!facts.built() || look.keysUnproven()) && isWanted(facts)) {
+        if (look != null && facts != null && (!facts.built() || look.keysUnproven()) && isWanted(facts.layout())) {
             mirror.build();
             loops.awaitFreshLook();
         }
@@ -402,11 +447,11 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
                 .isPresent();
     }
 
-    private boolean isWanted(MirrorFacts facts) {
+    private boolean isWanted(LayoutId layout) {
         MigrationOrders migration = orders.migration();
         return !loops.closed()
                 && migration != null
-                && migration.layout().id().equals(facts.layout())
+                && migration.layout().id().equals(layout)
                 && migration.stage() != MigrationOrders.Stage.DISCARDING
                 && !migration.paused();
     }

@@ -62,6 +62,29 @@ class ShardTargetTest {
     }
 
     @Test
+    void theCopyBeginsBeforeALookHasSeenTheMirror() {
+        shard.facts = facts(FIRST, null);
+        try (ShardTarget _ = start(migrating(1))) {
+            await("a chunk is copied", () -> shard.chunks.get() > 0);
+            assertThat(shard.rounds).hasValue(0);
+
+            shard.lookAfterAStep.complete(null);
+
+            await("verification follows", () -> shard.rounds.get() > 0);
+        }
+    }
+
+    @Test
+    void theBuildBeginsBeforeALookHasSeenTheKeysAttached() {
+        shard.facts =
+                facts(SECOND, new MirrorFacts(NEW.id(), true, false, false, 0, List.of(), List.of(), List.of(), List.of()));
+        try (ShardTarget _ = start(migrating(1))) {
+            await("it builds", () -> shard.builds.get() > 0);
+            shard.lookAfterAStep.complete(null);
+        }
+    }
+
+    @Test
     void aReleaseIsNotReportedWhileTheAdoptionMayStillCommit() {
         try (ShardTarget worker = start(orders(Stage.ADOPTING, FIRST, null))) {
             shard.adoptionBegan.join();
@@ -223,11 +246,16 @@ class ShardTargetTest {
         }
     }
 
-    /** Its adoption can be held, and its copy never ends. */
+    /** Its adoption and the look after a step can be held, and its copy never ends. */
     private static final class FakeShard implements Shard, Mirror {
         final CompletableFuture<Void> adoptionBegan = new CompletableFuture<>();
         final CompletableFuture<Void> adoptionMayCommit = new CompletableFuture<>();
         final AtomicInteger looksWhileReleasing = new AtomicInteger();
+        final CompletableFuture<Void> lookAfterAStep = new CompletableFuture<>();
+        final AtomicInteger chunks = new AtomicInteger();
+        final AtomicInteger rounds = new AtomicInteger();
+        final AtomicInteger builds = new AtomicInteger();
+        volatile boolean stepped;
         volatile ShardFacts facts;
         volatile boolean diskFull;
         volatile List<LockHolder> holders = List.of();
@@ -237,7 +265,11 @@ class ShardTargetTest {
             if (orders.stage() == Stage.RELEASING) {
                 looksWhileReleasing.incrementAndGet();
             }
-            return Optional.ofNullable(facts).map(held -> new Look(1, held, false, false, 0, 0, 0, Duration.ZERO));
+            ShardFacts seen = facts;
+            if (stepped) {
+                lookAfterAStep.join();
+            }
+            return Optional.ofNullable(seen).map(held -> new Look(1, held, false, false, 0, 0, 0, Duration.ZERO));
         }
 
         @Override
@@ -249,6 +281,9 @@ class ShardTargetTest {
                 adoptionBegan.complete(null);
                 adoptionMayCommit.join();
                 facts = facts(FIRST, null);
+            } else if (orders.migration() != null) {
+                stepped = true;
+                facts = facts(SECOND, MirrorFacts.untouched(NEW.id()));
             } else {
                 facts = null;
             }
@@ -260,6 +295,7 @@ class ShardTargetTest {
                 throw new StoreException(StoreException.Kind.FAILED, "53100", "no space left on device", null);
             }
             LockSupport.parkNanos(1_000_000);
+            chunks.incrementAndGet();
             return size;
         }
 
@@ -321,13 +357,19 @@ class ShardTargetTest {
         public void divide() {}
 
         @Override
-        public void attach(DatasetOrders orders, LockAttempt attempt) {}
+        public void attach(DatasetOrders orders, LockAttempt attempt) {
+            stepped = true;
+        }
 
         @Override
-        public void build() {}
+        public void build() {
+            builds.incrementAndGet();
+        }
 
         @Override
-        public void beginRound(DatasetOrders orders, LockAttempt attempt) {}
+        public void beginRound(DatasetOrders orders, LockAttempt attempt) {
+            rounds.incrementAndGet();
+        }
 
         @Override
         public void finishRound() {}
