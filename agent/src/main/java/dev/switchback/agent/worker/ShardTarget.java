@@ -56,7 +56,8 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
 
     private final AtomicBoolean callFailed = new AtomicBoolean();
 
-    // The look after a step reads the catalog afresh, for up to 0.4 s. So in one store, what follows these two does not wait for it.
+    // The look after a step reads the catalog afresh, for up to 0.4 s. So in one store, what follows these two does not
+    // wait for it.
     private final AtomicReference<@Nullable LayoutId> justMirrored = new AtomicReference<>();
     private final AtomicBoolean justAttached = new AtomicBoolean();
 

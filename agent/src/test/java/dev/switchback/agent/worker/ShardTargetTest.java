@@ -76,8 +76,8 @@ class ShardTargetTest {
 
     @Test
     void theBuildBeginsBeforeALookHasSeenTheKeysAttached() {
-        shard.facts =
-                facts(SECOND, new MirrorFacts(NEW.id(), true, false, false, 0, List.of(), List.of(), List.of(), List.of()));
+        shard.facts = facts(
+                SECOND, new MirrorFacts(NEW.id(), true, false, false, 0, List.of(), List.of(), List.of(), List.of()));
         try (ShardTarget _ = start(migrating(1))) {
             await("it builds", () -> shard.builds.get() > 0);
             shard.lookAfterAStep.complete(null);
