@@ -3,7 +3,7 @@ package dev.switchback.agent;
 import dev.switchback.agent.index.IndexConfirmer;
 import dev.switchback.agent.index.ServedIndexes;
 import dev.switchback.agent.move.LinkWork;
-import dev.switchback.agent.move.ServerLinks;
+import dev.switchback.agent.move.stream.SealWatch;
 import dev.switchback.agent.move.stream.LinkTraffic;
 import dev.switchback.agent.move.stream.Lookout;
 import dev.switchback.agent.move.stream.StorePair;
@@ -120,13 +120,13 @@ final class Shards implements AutoCloseable {
     private volatile @Nullable Map<String, Held> datasets;
     private volatile boolean mayConnect;
 
-    /** A dataset's orders, with objects that fit them. */
+    /** A dataset's orders, with objects that fit them. The lookouts are by old shard, and the watches by new one. */
     private record Held(
             DatasetOrders orders,
             Shape shape,
             Map<Integer, Opened> opened,
             Map<Integer, Lookout> lookouts,
-            Map<Integer, ServerLinks> newServers) {}
+            Map<Integer, SealWatch> sealWatches) {}
 
     Shards(
             String agent,
@@ -274,7 +274,7 @@ final class Shards implements AutoCloseable {
             next.put(
                     dataset.name(),
                     earlier != null && earlier.shape().equals(shape)
-                            ? new Held(dataset, shape, earlier.opened(), earlier.lookouts(), earlier.newServers())
+                            ? new Held(dataset, shape, earlier.opened(), earlier.lookouts(), earlier.sealWatches())
                             : new Held(
                                     dataset,
                                     shape,
@@ -415,17 +415,12 @@ final class Shards implements AutoCloseable {
                     new WriteLatency(hops, governor),
                     new ShadowReads());
             if (held.shape().move() != null) {
-                ServerLinks server = held.newServers()
-                        .computeIfAbsent(
-                                dataset.slicing().link(index).to(),
-                                to -> new ServerLinks(agent, to, link ->
-                                        (LinkWork) open(held, link).shardOrLink()));
-                StorePair ends = StorePair.open(driver, dataset, index, threads, server.sealWatch());
+                SealWatch watch = held.sealWatches().computeIfAbsent(dataset.slicing().link(index).to(), _ -> new SealWatch());
+                StorePair ends = StorePair.open(driver, dataset, index, threads, watch);
                 return new Opened(
                         new LinkWork(
                                 dataset,
                                 ends,
-                                server,
                                 link -> driver.openSide(dataset, link, true).fences(),
                                 link -> driver.openSide(dataset, link, false),
                                 held.lookouts()

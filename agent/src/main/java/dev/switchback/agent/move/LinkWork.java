@@ -45,7 +45,6 @@ public final class LinkWork implements ShardOrLink {
 
     private final String name;
     private final StorePair ends;
-    private final ServerLinks server;
     private final Runnable requireIndexesFollowed;
     private final LinkMirror mirror;
     private final LinkMarks marks;
@@ -62,7 +61,6 @@ public final class LinkWork implements ShardOrLink {
     public LinkWork(
             DatasetOrders orders,
             StorePair ends,
-            ServerLinks server,
             IntFunction<Fences> oldFencesOfLink,
             IntFunction<Side> newSideOfLink,
             Lookout lookout,
@@ -70,7 +68,6 @@ public final class LinkWork implements ShardOrLink {
             Supplier<List<Blocker>> obstaclesToIndexes) {
         this.name = orders.name() + "@" + ends.old().name() + "→" + ends.next().name();
         this.ends = ends;
-        this.server = server;
         this.requireIndexesFollowed = requireIndexesFollowed;
         mirror = new LinkMirror(ends, new PlainChunks(ends, orders.slicing().linksPerShard(), newSideOfLink));
         marks = new LinkMarks(ends);
@@ -90,10 +87,6 @@ public final class LinkWork implements ShardOrLink {
                 vitals,
                 link -> orders.store().shardName(orders.slicing().link(link).from()));
         detached = stage(orders) == MigrationOrders.Stage.DETACHED;
-    }
-
-    ServerLinks server() {
-        return server;
     }
 
     public StorePair ends() {
