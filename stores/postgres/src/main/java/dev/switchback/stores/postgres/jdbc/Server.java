@@ -421,8 +421,9 @@ public final class Server implements AutoCloseable {
     }
 
     static StoreException unreachable(Throwable reason) {
-        return new StoreException(
-                StoreException.Kind.UNREACHABLE, "store_unreachable", String.valueOf(reason.getMessage()), reason);
+        String why = Objects.requireNonNullElse(
+                reason.getMessage(), "no connection was made (" + reason.getClass().getSimpleName() + ")");
+        return new StoreException(StoreException.Kind.UNREACHABLE, "store_unreachable", why, reason);
     }
 
     /** A store that an earlier release took into use may name none. The answer is kept once it is yes, since it asks the DNS. */
