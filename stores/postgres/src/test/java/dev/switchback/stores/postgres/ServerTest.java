@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.switchback.stores.postgres.jdbc.Heartbeat;
+import java.util.stream.Stream;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.jdbc.Errors;
 import dev.switchback.stores.postgres.jdbc.Server;
@@ -52,6 +54,47 @@ class ServerTest {
             assertThat(held).hasSize(12 + Turns.OWN_CONNECTIONS);
             held.forEach(Session::close);
             server.of(Names.of("stalled")).foreground().close();
+        }
+    }
+
+    @Test
+    void sessionsThatWaitForASilentServerLeaveTheirTurnsToOthers() throws Throwable {
+        OwnServers.run(() -> {
+            try (Database database = new Database("");
+                    Server server = new Server(database.url())) {
+                CompletableFuture<Boolean> reply = new CompletableFuture<>();
+                List<Thread> waiting = new ArrayList<>();
+                // More than the pool has, so the last ones get a turn only from the first.
+                while (waiting.size() < 15) {
+                    Session session = takeWhenFree(server);
+                    waiting.add(Thread.startVirtualThread(() -> {
+                        try (session) {
+                            var _ = Heartbeat.behind(session, reply::join);
+                        }
+                    }));
+                }
+                reply.complete(true);
+                for (Thread each : waiting) {
+                    each.join();
+                }
+
+                List<Session> held = Stream.generate(server::foreground).limit(12).toList();
+                assertThatThrownBy(server::foreground).hasMessageContaining("busy");
+                held.forEach(Session::close);
+            }
+        });
+    }
+
+    /** A wait for a turn has a limit, which a starved machine could reach before any session has stood aside. */
+    private static Session takeWhenFree(Server server) {
+        for (int tries = 1; ; tries++) {
+            try {
+                return server.foreground();
+            } catch (StoreException busy) {
+                if (tries == 10) {
+                    throw busy;
+                }
+            }
         }
     }
 

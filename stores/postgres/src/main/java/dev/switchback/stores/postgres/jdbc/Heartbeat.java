@@ -15,9 +15,14 @@ import java.util.function.Supplier;
 public final class Heartbeat {
     private static final Duration INTERVAL = Duration.ofMillis(250);
 
+    private static final int BEATS_IN_A_TURN = 4;
+
     private Heartbeat() {}
 
-    /** As {@link #during}, for work whose outcome must be heard even if the session is lost. Its next use then fails. */
+    /**
+     * As {@link #during}, for a call to another server, whose outcome must be heard even if the session is lost. Its next use then
+     * fails. After a second the session gives up its turn in the pool, or a few silent old shards would hold all of a new server's.
+     */
     public static <T> T behind(Session session, Supplier<T> work) {
         CountDownLatch done = new CountDownLatch(1);
         CompletableFuture<Void> beating =
@@ -32,7 +37,10 @@ public final class Heartbeat {
 
     private static void beatUntil(CountDownLatch done, Session session) {
         try {
-            while (!done.await(INTERVAL.toNanos(), TimeUnit.NANOSECONDS)) {
+            for (int beats = 1; !done.await(INTERVAL.toNanos(), TimeUnit.NANOSECONDS); beats++) {
+                if (beats == BEATS_IN_A_TURN) {
+                    session.standAside();
+                }
                 session.execute("SELECT");
             }
         } catch (InterruptedException stopped) {

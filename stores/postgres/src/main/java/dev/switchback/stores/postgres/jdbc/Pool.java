@@ -49,6 +49,13 @@ final class Pool implements AutoCloseable {
         turns.giveBack(dataset);
     }
 
+    /** Lets another have the session's turn, on a further connection. */
+    void setAside(Object dataset, Session session) {
+        if (turns.setAside(dataset)) {
+            session.afterClose(turns::endAside);
+        }
+    }
+
     private synchronized void grow() {
         config.setMaximumPoolSize(turns.size());
         source.getHikariConfigMXBean().setMaximumPoolSize(turns.size());

@@ -317,7 +317,8 @@ public final class Server implements AutoCloseable {
         if (!pool.takeTurn(dataset, WAIT_FOR_A_TURN)) {
             throw unreachable(new SQLException("all of the dataset's connections to the server are busy"));
         }
-        return connect(pool, () -> pool.endTurn(dataset));
+        Session session = connect(pool, () -> pool.endTurn(dataset));
+        return session.toStandAside(() -> pool.setAside(dataset, session));
     }
 
     private Session connect(Pool pool, Runnable giveBack) {

@@ -43,6 +43,7 @@ public final class Session implements AutoCloseable {
     private boolean keepsItsPlace;
     private @Nullable LostCalls watcher;
     private Runnable afterClose = () -> {};
+    private Runnable standAside = () -> {};
     private Runnable afterBreak = () -> {};
 
     public Session(Connection connection, SessionSettings settings) {
@@ -425,6 +426,18 @@ public final class Session implements AutoCloseable {
     Session afterClose(Runnable step) {
         afterClose = step;
         return this;
+    }
+
+    Session toStandAside(Runnable step) {
+        standAside = step;
+        return this;
+    }
+
+    /** For one that only waits for another server, so that it keeps nobody else from this one. */
+    void standAside() {
+        Runnable once = standAside;
+        standAside = () -> {};
+        once.run();
     }
 
     Session afterBreak(Runnable step) {

@@ -15,10 +15,14 @@ public final class Turns {
     /** Of all datasets together, so that hundreds of them do not take all of a server's connections. */
     public static final int MOST_OWN = 30;
 
+    /** Enough for the writes of some twenty old shards that fall silent at once. */
+    private static final int MOST_ASIDE = 64;
+
     private final int common;
     private final Map<Object, Integer> held = new HashMap<>();
     private int heldInCommon;
     private int heldInAll;
+    private int aside;
 
     /** {@code size} is what a lone dataset may hold. */
     Turns(int size) {
@@ -46,8 +50,22 @@ public final class Turns {
         notifyAll();
     }
 
+    /** Gives the turn back while its connection stays borrowed, until {@link #endAside}. False if too many are aside already. */
+    synchronized boolean setAside(Object dataset) {
+        if (aside == MOST_ASIDE) {
+            return false;
+        }
+        aside++;
+        giveBack(dataset);
+        return true;
+    }
+
+    synchronized void endAside() {
+        aside--;
+    }
+
     /** How large the pool must be for every dataset that has asked. */
     synchronized int size() {
-        return common + Math.clamp(OWN_CONNECTIONS * (long) held.size(), OWN_CONNECTIONS, MOST_OWN);
+        return aside + common + Math.clamp(OWN_CONNECTIONS * (long) held.size(), OWN_CONNECTIONS, MOST_OWN);
     }
 }
