@@ -3,9 +3,9 @@ package dev.switchback.agent;
 import dev.switchback.agent.index.IndexConfirmer;
 import dev.switchback.agent.index.ServedIndexes;
 import dev.switchback.agent.move.LinkWork;
-import dev.switchback.agent.move.stream.SealWatch;
 import dev.switchback.agent.move.stream.LinkTraffic;
 import dev.switchback.agent.move.stream.Lookout;
+import dev.switchback.agent.move.stream.SealWatch;
 import dev.switchback.agent.move.stream.StorePair;
 import dev.switchback.agent.throttle.Governor;
 import dev.switchback.agent.throttle.Hops;
@@ -415,7 +415,8 @@ final class Shards implements AutoCloseable {
                     new WriteLatency(hops, governor),
                     new ShadowReads());
             if (held.shape().move() != null) {
-                SealWatch watch = held.sealWatches().computeIfAbsent(dataset.slicing().link(index).to(), _ -> new SealWatch());
+                SealWatch watch = held.sealWatches()
+                        .computeIfAbsent(dataset.slicing().link(index).to(), _ -> new SealWatch());
                 StorePair ends = StorePair.open(driver, dataset, index, threads, watch);
                 return new Opened(
                         new LinkWork(

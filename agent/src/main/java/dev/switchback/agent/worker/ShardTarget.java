@@ -41,6 +41,15 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
     /** Of the copy. Validating a foreign key takes about as long as three streams need to verify the rest. */
     private static final double PART_FOLLOWED = 0.8;
 
+    /** The looks of more links than this, all at once, would take the processors from their step and from those who wait for it. */
+    private static final int FEW_LINKS = 4;
+
+    /** A step that takes longer is held up, and a look must tell of that. */
+    private static final Duration FOR_A_STEP = Duration.ofMillis(1500);
+
+    /** They share their looks at a server, and wait for each other there. */
+    private static final Duration FOR_A_LOOK_OF_MANY = Duration.ofSeconds(1);
+
     /** As {@link WorkTarget#asked}. */
     public record Asked(Epoch epoch, long verifyRound) {}
 
@@ -183,12 +192,32 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
     public void obey(DatasetOrders next) {
         if (!next.equals(orders)) {
             boolean concernsIt = !next.forOnly(index).equals(orders.forOnly(index));
+            Sighting seen = sighting;
+            if (concernsIt
+                    && hasManyLinks()
+                    && seen != null
+                    && seen.look().isPresent()
+                    && !next.shards().get(index).suspension()
+                    && shard.isBehind(seen, next)) {
+                loops.putOffLooks(FOR_A_STEP);
+            }
             orders = next;
             limitStreams();
             if (concernsIt) {
                 loops.ordersChanged();
             }
         }
+    }
+
+    private boolean hasManyLinks() {
+        DatasetOrders current = orders;
+        return current.shards().size() > FEW_LINKS
+                && current.migration() != null
+                && current.migration().move() != null;
+    }
+
+    private void awaitFreshLook() throws InterruptedException {
+        loops.awaitFreshLook(hasManyLinks() ? FOR_A_LOOK_OF_MANY : AgentReport.INTERVAL);
     }
 
     private void limitStreams() {
@@ -324,8 +353,9 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
                 });
             } finally {
                 adopting = false;
+                loops.putOffLooks(Duration.ZERO);
             }
-            loops.awaitFreshLook();
+            awaitFreshLook();
         }
     }
 
@@ -361,7 +391,7 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
             // Paused or not, because writes may be waiting for it. A round must not begin before it.
             if (migration.stage() != MigrationOrders.Stage.DISCARDING) {
                 worker.patiently(filling, () -> orders.equals(current), attempt -> shard.refit(current, attempt));
-                loops.awaitFreshLook();
+                awaitFreshLook();
             }
             return;
         }
@@ -395,7 +425,7 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
             }
             return;
         }
-        loops.awaitFreshLook();
+        awaitFreshLook();
     }
 
     /** With no verification, whose round needs what that look reads. */
@@ -424,7 +454,7 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
         MirrorFacts facts = look == null ? null : look.facts().mirror();
         if (look != null && facts != null && (!facts.built() || look.keysUnproven()) && isWanted(facts.layout())) {
             mirror.build();
-            loops.awaitFreshLook();
+            awaitFreshLook();
         }
     }
 

@@ -27,6 +27,8 @@ public final class WorkerLoops implements AutoCloseable {
     private final AtomicBoolean askedForLook = new AtomicBoolean();
     private final Trouble looking;
     private final List<Trouble> troubles = new CopyOnWriteArrayList<>();
+    private volatile long putOffUntilNanos = System.nanoTime();
+    private volatile boolean isLookOwed;
 
     /** A trouble counts for as long as {@code orders} gives what it gave when that arose. */
     public WorkerLoops(String name, Supplier<Object> orders) {
@@ -62,19 +64,41 @@ public final class WorkerLoops implements AutoCloseable {
         loops.start(
                 name + " look",
                 lookNow,
-                () -> blind().isPresent() ? AgentReport.INTERVAL : rest.pause(),
-                () -> looking.watch(ANY_ORDERS, () -> {
-                    boolean asked = askedForLook.get();
-                    try {
-                        rest.look(look, watches);
-                    } finally {
-                        askedForLook.compareAndSet(asked, false);
+                this::untilNextLook,
+                () -> {
+                    isLookOwed = putOffFor().isPositive();
+                    if (isLookOwed) {
+                        return;
                     }
-                    if (asked) {
-                        news.raise();
-                    }
-                }),
+                    looking.watch(ANY_ORDERS, () -> {
+                        boolean asked = askedForLook.get();
+                        try {
+                            rest.look(look, watches);
+                        } finally {
+                            askedForLook.compareAndSet(asked, false);
+                        }
+                        if (asked) {
+                            news.raise();
+                        }
+                    });
+                },
                 rest::end);
+    }
+
+    private Duration untilNextLook() {
+        if (isLookOwed) {
+            return putOffFor();
+        }
+        return blind().isPresent() ? AgentReport.INTERVAL : rest.pause();
+    }
+
+    private Duration putOffFor() {
+        return Duration.ofNanos(Math.max(0, putOffUntilNanos - System.nanoTime()));
+    }
+
+    /** No look begins for this long, whoever asks for it. Zero ends that. */
+    void putOffLooks(Duration time) {
+        putOffUntilNanos = System.nanoTime() + time.toNanos();
     }
 
     /** Between looks too, unless they rest. */
@@ -118,7 +142,11 @@ public final class WorkerLoops implements AutoCloseable {
 
     /** Keeps a loop from acting twice on one look. */
     public void awaitFreshLook() throws InterruptedException {
-        looked.awaitAfter(lookNow, AgentReport.INTERVAL);
+        awaitFreshLook(AgentReport.INTERVAL);
+    }
+
+    void awaitFreshLook(Duration atMost) throws InterruptedException {
+        looked.awaitAfter(lookNow, atMost);
     }
 
     /** Why the store cannot be looked at, if it cannot. */

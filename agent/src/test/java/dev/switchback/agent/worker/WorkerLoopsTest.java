@@ -42,6 +42,26 @@ class WorkerLoopsTest {
         }
     }
 
+    @Test
+    void aLookThatIsPutOffComesByItselfAndNoSooner() throws InterruptedException {
+        try (WorkerLoops loops = new WorkerLoops("link", () -> "orders")) {
+            mayEnd.release(2);
+            loops.startLooking(this::look, () -> List.of(new QuietWatch()), news);
+            begun.acquire();
+            while (!loops.isResting()) {
+                Thread.onSpinWait();
+            }
+            Duration time = Duration.ofMillis(300);
+            long began = System.nanoTime();
+
+            loops.putOffLooks(time);
+            loops.lookNow();
+
+            begun.acquire();
+            assertThat(Duration.ofNanos(System.nanoTime() - began)).isGreaterThanOrEqualTo(time);
+        }
+    }
+
     private Optional<Rest.Settled> look() {
         begun.release();
         mayEnd.acquireUninterruptibly();

@@ -455,7 +455,7 @@ public final class PostgresDriver implements StoreDriver {
 
     private Watch watchSide(PostgresSide side, StoreSpec store) {
         return PostgresWatch.ofLink(
-                side.datasetShard(), pulse(store, side.datasetShard().index()));
+                side.datasetShard(), pulse(store, side.datasetShard().index()), side.calls().subjects);
     }
 
     private ChangePoller pulse(StoreSpec store, int shard) {

@@ -4,10 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.switchback.stores.postgres.jdbc.Heartbeat;
-import java.util.stream.Stream;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.jdbc.Errors;
+import dev.switchback.stores.postgres.jdbc.Heartbeat;
 import dev.switchback.stores.postgres.jdbc.Server;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.jdbc.SessionSettings;
@@ -18,6 +17,7 @@ import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ServerTest {
@@ -78,7 +78,8 @@ class ServerTest {
                     each.join();
                 }
 
-                List<Session> held = Stream.generate(server::foreground).limit(12).toList();
+                List<Session> held =
+                        Stream.generate(server::foreground).limit(12).toList();
                 assertThatThrownBy(server::foreground).hasMessageContaining("busy");
                 held.forEach(Session::close);
             }

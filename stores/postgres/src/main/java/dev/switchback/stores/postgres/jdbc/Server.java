@@ -423,7 +423,8 @@ public final class Server implements AutoCloseable {
 
     static StoreException unreachable(Throwable reason) {
         String why = Objects.requireNonNullElse(
-                reason.getMessage(), "no connection was made (" + reason.getClass().getSimpleName() + ")");
+                reason.getMessage(),
+                "no connection was made (" + reason.getClass().getSimpleName() + ")");
         return new StoreException(StoreException.Kind.UNREACHABLE, "store_unreachable", why, reason);
     }
 

@@ -4,6 +4,7 @@ import dev.switchback.protocol.Blocker;
 import dev.switchback.stores.api.Seals;
 import dev.switchback.stores.api.SideLook;
 import dev.switchback.stores.postgres.jdbc.SharedCall;
+import dev.switchback.stores.postgres.jdbc.Subjects;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -23,6 +24,7 @@ public final class ServerCalls {
     final SharedCall<Object, List<Blocker>> obstacles = new SharedCall<>(Duration.ZERO, LONGEST_TURN);
     final SharedCall<Object, List<String>> endingRules = new SharedCall<>(Duration.ZERO, LONGEST_TURN);
     final SharedCall<Integer, Seals.InFlight> seals = new SharedCall<>(Duration.ZERO, LONGEST_TURN);
+    public final SharedCall<Object, Optional<Subjects>> subjects = new SharedCall<>(Duration.ZERO, LONGEST_TURN);
     final JointSteps steps;
 
     public ServerCalls(int links) {

@@ -5,11 +5,14 @@ import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.api.Watch;
 import dev.switchback.stores.postgres.jdbc.ChangePoller;
 import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.jdbc.SharedCall;
 import dev.switchback.stores.postgres.jdbc.Subjects;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Has a database's {@link ChangePoller} cover what one dataset's looks read there. */
@@ -17,10 +20,24 @@ public final class PostgresWatch implements Watch {
     private final DatasetShard datasetShard;
     private final ChangePoller pulse;
     private final @Nullable String glance;
+    private final Function<Supplier<Optional<Subjects>>, Optional<Subjects>> reading;
     private ChangePoller.@Nullable Listener listener;
 
     /** {@code glance} is as in {@link ChangePoller#listen}. */
     public PostgresWatch(DatasetShard datasetShard, ChangePoller pulse, @Nullable String glance) {
+        this(
+                datasetShard,
+                pulse,
+                glance,
+                glance == null ? datasetShard.server().routineLooks()::inTurn : Supplier::get);
+    }
+
+    private PostgresWatch(
+            DatasetShard datasetShard,
+            ChangePoller pulse,
+            @Nullable String glance,
+            Function<Supplier<Optional<Subjects>>, Optional<Subjects>> reading) {
+        this.reading = reading;
         this.datasetShard = datasetShard;
         this.pulse = pulse;
         this.glance = glance;
@@ -40,15 +57,19 @@ public final class PostgresWatch implements Watch {
                                 .render("jdbc/pulse#glance_at_mirror"));
     }
 
-    public static Watch ofLink(DatasetShard datasetShard, ChangePoller pulse) {
+    /** A server's links rest on the same subjects, and share the call that reads them. */
+    public static Watch ofLink(
+            DatasetShard datasetShard, ChangePoller pulse, SharedCall<Object, Optional<Subjects>> shared) {
         return new PostgresWatch(
-                datasetShard, pulse, datasetShard.names().template().render("jdbc/pulse#glance_at_links"));
+                datasetShard,
+                pulse,
+                datasetShard.names().template().render("jdbc/pulse#glance_at_links"),
+                read -> shared.ask(datasetShard.names(), read));
     }
 
     @Override
     public boolean cover(Runnable changed) {
-        Optional<Subjects> found =
-                glance == null ? datasetShard.server().routineLooks().inTurn(this::subjects) : subjects();
+        Optional<Subjects> found = reading.apply(this::subjects);
         if (found.isPresent() && (listener == null || !listener.subjects().equals(found.get()))) {
             close();
             listener = pulse.listen(found.get(), glance, changed);
