@@ -45,6 +45,9 @@ final class Conditions {
 
     double spellSeconds = 20;
 
+    /** Of the logarithm of a write's time, as it drifts over a second or two on a shared host, whatever the copy does. */
+    double drift;
+
     /** Of the first shard's writes, those that take a stall's length at any pace, as behind a hot record. */
     double hotShare;
 

@@ -26,6 +26,7 @@ final class Trial {
     private static final double WINDOW_MILLIS = 10_000;
     private static final double LONGEST_MILLIS = 300_000;
     private static final double STEP_MILLIS = 2;
+    private static final double DRIFT_MILLIS = 1_500;
 
     private static final double PROBE_PART_OF_A_WRITE = 0.7;
 
@@ -159,6 +160,7 @@ final class Trial {
         private int claimed;
         private int copied;
         private double writesDue;
+        private double drifted;
         private double stalledUntil = -Double.MAX_VALUE;
 
         Shard(Processors machine, PacedAgent agent, int records, double hotShare) {
@@ -170,6 +172,10 @@ final class Trial {
         }
 
         void pass(double from, double to) {
+            if (given.drift > 0) {
+                double part = (to - from) / DRIFT_MILLIS;
+                drifted += given.drift * Math.sqrt(2 * part) * random.nextGaussian() - drifted * part;
+            }
             if (random.nextDouble() < given.foreignStallsPerSecond * (to - from) / 1000) {
                 stall(given.stallMillis);
             }
@@ -187,7 +193,7 @@ final class Trial {
                         this,
                         to,
                         (hotShare > 0 && random.nextDouble() < hotShare ? given.stallMillis : 0)
-                                + timeOf(given.medianWriteMillis)
+                                + timeOf(given.medianWriteMillis * Math.exp(drifted))
                                 + noiseMillis()
                                 + (to < 0 || to / 1000 > given.backlogForSeconds ? 0 : given.backlogMillis));
                 if (to >= 0) {
