@@ -9,17 +9,25 @@ final class Baseline {
     private static final int RESTS_KEPT = 9;
 
     private static final double RISE_BY_CHANCE = 1.2;
+    private static final double RISE_THAT_NEEDS_PROOF = 2;
+    private static final double RISE_BEYOND_NOISE = 2.5;
 
     private final double medianBeforeMillis;
+    private double provenMillis;
     private final Deque<Writes> latestFirst = new ArrayDeque<>();
 
     Baseline(Writes before) {
         medianBeforeMillis = before.percentileMillis(50);
+        provenMillis = medianBeforeMillis;
     }
 
-    void add(Writes rest) {
+    void add(Writes rest, boolean wasLong) {
         if (rest.count() == 0) {
             return;
+        }
+        if (wasLong) {
+            provenMillis = Math.max(medianBeforeMillis, rest.percentileMillis(50));
+            latestFirst.removeIf(earlier -> earlier.percentileMillis(50) > RISE_BY_CHANCE * provenMillis);
         }
         // Whatever made those twice as slow has passed, and would now excuse the work.
         latestFirst.removeIf(earlier -> earlier.percentileMillis(50) > 2 * rest.percentileMillis(50));
@@ -27,6 +35,21 @@ final class Baseline {
         if (latestFirst.size() > RESTS_KEPT) {
             latestFirst.removeLast();
         }
+    }
+
+    /** The work's own queue may have outlasted the rests, and so would excuse itself. Only a long rest can tell. */
+    boolean needsProof(double targetMillis) {
+        return medianMillis() > mostBelievedMillis(targetMillis);
+    }
+
+    /** Of the median at rest, until a long rest shows more. */
+    double mostBelievedMillis(double targetMillis) {
+        return Math.max(targetMillis, RISE_THAT_NEEDS_PROOF * provenMillis);
+    }
+
+    /** Whether writes with this median may be in a queue, for all that noise could explain. */
+    boolean mayBeAQueue(double medianMillis, double targetMillis) {
+        return medianMillis > RISE_BEYOND_NOISE * Math.min(medianMillis(), mostBelievedMillis(targetMillis));
     }
 
     double medianBeforeMillis() {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,8 +15,11 @@ import org.jspecify.annotations.Nullable;
  * do gets the turns that others leave. They may also not, so each has a level of its own too.
  */
 public final class Governor {
-    /** A shard's own level bears more than the shared one, so that it holds back only a shard that is worse off than the rest. */
+    /** A shard's own level holds back only a shard that the work slows by this much more than the rest. */
     private static final double OWN_TOLERANCE = 1.15;
+
+    /** Shards on separate machines may each have a queue. */
+    private static final double MOST_USUAL_RISE = 1.6;
 
     /** Less than one stall leaves of one stream. */
     private static final double DOUBTFUL_STREAMS = 0.5;
@@ -31,22 +35,29 @@ public final class Governor {
     private final Level level = new Level();
     private final List<Sample> samples = new ArrayList<>();
     private Rests rests = new Rests();
+    private Floor floor = new Floor();
+    private int steps;
+    private @Nullable Long stepEndedNanos;
 
     /** One shard at work. The governor guards its fields. */
     static final class Seat {
         private final Level level = new Level();
         private int busy;
         private double p90Millis;
+        private double rise = 1;
         private @Nullable Long leftNanos;
     }
 
     /**
      * How a shard's writes have just fared.
      *
+     * @param rise the median write, over what it is at rest
      * @param mostStreams what is left of its window's slow writes affords no more
      * @param swamped its writes cannot tell what the work does to them, so one stream is all that is safe
+     * @param amidNoise they miss the target with no work too, and show no queue
      */
-    record Sample(double pressure, double mostStreams, double p90Millis, boolean swamped) {}
+    record Sample(
+            double pressure, double rise, double mostStreams, double p90Millis, boolean swamped, boolean amidNoise) {}
 
     /** The right to run one chunk. Each waiter has its own signal, so that a turn wakes one thread. */
     static final class Turn {
@@ -64,6 +75,7 @@ public final class Governor {
         if (seats.isEmpty() && !hasJustLeft(seat)) {
             level.restart();
             rests = new Rests();
+            floor = new Floor();
         }
         seats.add(seat);
     }
@@ -93,19 +105,53 @@ public final class Governor {
     }
 
     synchronized void steer(Seat seat, Sample sample) {
+        int shards = Math.max(1, seats.size());
+        seat.rise = sample.rise();
+        double usualRise = Math.min(
+                MOST_USUAL_RISE,
+                seats.stream().mapToDouble(each -> each.rise).average().orElse(1));
         seat.level.steer(
-                sample.pressure() / OWN_TOLERANCE,
+                Math.min(sample.pressure(), sample.rise() / usualRise) / OWN_TOLERANCE,
+                sample.amidNoise() ? floor.streams(shards) / shards : 0,
                 sample.swamped() ? Math.min(1, sample.mostStreams()) : sample.mostStreams());
         seat.p90Millis = sample.p90Millis();
         samples.add(sample);
         if (samples.size() >= seats.size()) {
             double mean =
                     samples.stream().mapToDouble(Sample::pressure).average().orElseThrow();
-            boolean swamped = samples.stream().filter(Sample::swamped).count() * 2 > samples.size();
-            level.steer(mean, swamped ? 1 : (double) Pace.STREAMS * seats.size());
+            level.steer(
+                    mean,
+                    holdsForMost(Sample::amidNoise) ? floor.streams(shards) : 0,
+                    holdsForMost(Sample::swamped) ? 1 : (double) Pace.STREAMS * seats.size());
             samples.clear();
         }
         grant();
+    }
+
+    private boolean holdsForMost(Predicate<Sample> fact) {
+        return samples.stream().filter(fact).count() * 2 > samples.size();
+    }
+
+    /** Takes how many times as long a shard's median write took just before the latest rest as in it. */
+    synchronized void weigh(double rise) {
+        floor.weigh(rise, level.streams(), Math.max(1, seats.size()));
+    }
+
+    synchronized void askForALongRest() {
+        rests.askForALongOne();
+    }
+
+    synchronized void stepBegins() {
+        steps++;
+    }
+
+    synchronized void stepEnds() {
+        steps--;
+        stepEndedNanos = System.nanoTime();
+    }
+
+    synchronized boolean hasHadAStepSince(long nanos) {
+        return steps > 0 || (stepEndedNanos != null && stepEndedNanos - nanos > 0);
     }
 
     synchronized boolean isResting() {

@@ -1,6 +1,7 @@
 package dev.switchback.agent.throttle;
 
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,14 @@ final class Judge {
 
     private static final int WINDOWS_TO_REPAY = 2;
 
+    /** One interval's stall is no sign of a queue. If the next is slow too, that counts in full. */
+    private static final double PRESSURE_OF_A_LONE_STALL = 1.1;
+
+    /** Many shards of one machine take about this long over their first steps. A step that goes on is no longer waited out. */
+    private static final Duration FIRST_STEPS = Duration.ofMinutes(1);
+
+    private static final double SLOW_SHARE_OF_A_P99 = 0.01;
+
     private final WriteLatency latency;
     private final Governor governor;
     private final Governor.Seat seat = new Governor.Seat();
@@ -25,23 +34,27 @@ final class Judge {
     private final Baseline baseline;
     private final OnAndOff onAndOff = new OnAndOff();
     private final Writes before;
+    private final Writes calm;
+    private double lastPressure;
     private SlowWriteBudget budget;
     private final AtomicLong workNanos = new AtomicLong();
     private long observedNanos = beganNanos;
     private long budgetedNanos = beganNanos;
     private volatile @Nullable String reason;
 
-    Judge(WriteLatency latency) {
+    /** {@code beforeAnyStep} are the writes from before the migration, if those are known. */
+    Judge(WriteLatency latency, @Nullable Writes beforeAnyStep) {
         this.latency = latency;
         governor = latency.governor();
-        before = latency.between(beganNanos - SlowWriteBudget.WINDOW.toNanos(), beganNanos);
-        baseline = new Baseline(before);
-        budget = new SlowWriteBudget(before);
+        before = latency.lastWindow();
+        calm = Objects.requireNonNullElse(beforeAnyStep, before);
+        baseline = new Baseline(calm);
+        budget = new SlowWriteBudget(calm);
     }
 
     /** Other work causes other stalls: verification makes no WAL files. */
     synchronized void beginOtherWork() {
-        budget = new SlowWriteBudget(before);
+        budget = new SlowWriteBudget(calm);
         beganNanos = System.nanoTime();
         budgetedNanos = beganNanos;
         observedNanos = beganNanos;
@@ -68,42 +81,63 @@ final class Judge {
         }
         long now = System.nanoTime();
         if (rest != null && rest.toNanos() - observedNanos > 0) {
-            learnFrom(rest);
+            if (now - firstNanos > FIRST_STEPS.toNanos() || !governor.hasHadAStepSince(rest.calledNanos())) {
+                learnFrom(rest, targetMillis);
+            }
             observedNanos = rest.toNanos();
         }
         Writes latest = latency.between(observedNanos, now);
         if (latest.count() > 0) {
             observedNanos = now;
-            boolean noisy = onAndOff.clearsTheWork(targetMillis);
-            Aim aim = noisy
-                    ? new Aim(targetMillis, baseline.medianAmidNoiseMillis(), true, false)
-                    : new Aim(targetMillis, baseline.medianMillis(), governor.isSqueezed(seat), owes(targetMillis));
-            steer(aim, latest, replicaLag);
+            boolean noisy = isNoisy(targetMillis);
+            double restingMillis = Math.min(
+                    noisy ? baseline.medianAmidNoiseMillis() : baseline.medianMillis(),
+                    baseline.mostBelievedMillis(targetMillis));
+            Aim aim = new Aim(
+                    targetMillis, restingMillis, noisy || governor.isSqueezed(seat), !noisy && owes(targetMillis));
+            steer(aim, latest, replicaLag, noisy);
         }
     }
 
-    private void learnFrom(Rests.Quiet rest) {
-        Writes resting = latency.between(rest.fromNanos(), rest.toNanos());
-        baseline.add(resting);
-        long lengthNanos = rest.toNanos() - rest.fromNanos();
-        onAndOff.add(latency.between(rest.calledNanos() - lengthNanos, rest.calledNanos()), resting);
+    /** Whether the writes miss the target with no work too. Until there have been enough rests, the time before it may tell. */
+    private boolean isNoisy(double targetMillis) {
+        return onAndOff.clearsTheWork(targetMillis)
+                || (!onAndOff.isFull() && calm.usualShareOver(targetMillis) > SLOW_SHARE_OF_A_P99);
     }
 
-    private void steer(Aim aim, Writes latest, Duration replicaLag) {
+    private void learnFrom(Rests.Quiet rest, double targetMillis) {
+        Writes resting = latency.between(rest.fromNanos(), rest.toNanos());
+        baseline.add(resting, rest.isLong());
+        if (baseline.needsProof(targetMillis)) {
+            governor.askForALongRest();
+        }
+        long lengthNanos = rest.toNanos() - rest.fromNanos();
+        Writes working = latency.between(rest.calledNanos() - lengthNanos, rest.calledNanos());
+        onAndOff.add(working, resting);
+        if (working.count() > 0 && resting.count() > 0) {
+            governor.weigh(working.riseOver(resting.percentileMillis(50)));
+        }
+    }
+
+    private void steer(Aim aim, Writes latest, Duration replicaLag, boolean noisy) {
         boolean lags = replicaLag.compareTo(LAG_LIMIT) > 0;
         boolean swamped = aim.isSwamped(baseline.medianBeforeMillis());
-        double affordable = affordableStreams(aim.slowMillis());
+        double affordable = affordableStreams(aim.slowMillis(), noisy);
         // With the step's stall among them, the target would seem out of reach.
         Writes lately =
                 latency.between(observedNanos - Math.min(LATELY.toNanos(), observedNanos - beganNanos), observedNanos);
         double pressure = aim.pressure(latest, lately);
+        double mostBelieved = followsAStep() ? 1 : Math.max(PRESSURE_OF_A_LONE_STALL, lastPressure);
+        lastPressure = pressure;
         governor.steer(
                 seat,
                 new Governor.Sample(
-                        followsAStep() ? Math.min(1, pressure) : pressure,
+                        Math.min(pressure, mostBelieved),
+                        latest.riseOver(aim.restingMillis()),
                         lags ? 0 : affordable,
                         latest.percentileMillis(90),
-                        swamped));
+                        swamped,
+                        noisy && !baseline.mayBeAQueue(lately.percentileMillis(50), aim.targetMillis())));
         if (lags) {
             reason = "replica lag " + replicaLag.toSeconds() + " s";
         } else if (affordable < 2 && !swamped) {
@@ -127,7 +161,7 @@ final class Judge {
         return observedNanos - beganNanos < AFTER_A_STEP.toNanos();
     }
 
-    private double affordableStreams(double slowMillis) {
+    private double affordableStreams(double slowMillis, boolean noisy) {
         long from = budgetedNanos;
         budgetedNanos = observedNanos;
         double nanos = Math.max(1, observedNanos - from);
@@ -136,6 +170,7 @@ final class Judge {
             return Pace.STREAMS;
         }
         budget.note(latency.between(from, observedNanos), slowMillis, nanos / 1e9, streams);
-        return onAndOff.clearsTheWork(slowMillis) ? Pace.STREAMS : budget.mostStreams();
+        boolean cleared = noisy ? !onAndOff.blamesTheWork(slowMillis) : onAndOff.clearsTheWork(slowMillis);
+        return cleared ? Pace.STREAMS : budget.mostStreams();
     }
 }

@@ -28,19 +28,29 @@ final class OnAndOff {
         }
     }
 
-    /** Whether slow writes come at rest as they do beside the work. Each pair has one vote, so that no long stall decides. */
+    boolean isFull() {
+        return pairs.size() == PAIRS_KEPT;
+    }
+
+    /** Whether slow writes come at rest as they do beside the work. */
     boolean clearsTheWork(double slowMillis) {
-        int slowRests = 0;
+        long slowRests = pairs.stream()
+                .filter(pair -> pair.resting().over(slowMillis) >= WRITES_OF_A_SLOW_REST)
+                .count();
+        return slowRests >= FEWEST_SLOW_RESTS && !blamesTheWork(slowMillis);
+    }
+
+    /** Each pair has one vote, so that no long stall decides. */
+    boolean blamesTheWork(double slowMillis) {
         int votes = 0;
         int leadAgainstTheWork = 0;
         for (Pair pair : pairs) {
-            int atRest = pair.resting().over(slowMillis);
-            int vote = Integer.signum(pair.working().over(slowMillis) - atRest);
-            slowRests += atRest >= WRITES_OF_A_SLOW_REST ? 1 : 0;
+            int vote = Integer.signum(
+                    pair.working().over(slowMillis) - pair.resting().over(slowMillis));
             votes += Math.abs(vote);
             leadAgainstTheWork += vote;
         }
         double byChance = 2 * Math.sqrt(votes);
-        return slowRests >= FEWEST_SLOW_RESTS && leadAgainstTheWork <= byChance;
+        return leadAgainstTheWork > byChance;
     }
 }

@@ -10,12 +10,18 @@ import org.jspecify.annotations.Nullable;
 
 /** One shard's side of the throttle: it says when a chunk may run and how large. */
 public final class Permits {
+    private static final Duration CALM_COUNTS_FOR = Duration.ofMinutes(2);
+
     private final WriteLatency latency;
     private final Governor governor;
     private final Cap cap = new Cap();
     private volatile double targetMillis = Throttle.DEFAULT.targetP99Millis();
     private volatile @Nullable Stint stint;
     private volatile @Nullable Judge lastJudge;
+    private volatile @Nullable Calm calm;
+
+    /** The writes from before a migration's orders came. A shard that begins late would take the others' work for usual. */
+    private record Calm(Writes writes, long untilNanos) {}
 
     public Permits(WriteLatency latency) {
         this.latency = latency;
@@ -24,16 +30,38 @@ public final class Permits {
 
     public void limit(Throttle throttle, int shards) {
         targetMillis = throttle.targetP99Millis();
+        if (calmWrites() == null && !working()) {
+            calm = new Calm(latency.lastWindow(), System.nanoTime());
+        }
         // Under a cap the level is tried only for moments, so lifting the cap would otherwise start with a burst.
         if (cap.set((double) throttle.maxRecordsPerSecond() / shards) && working()) {
             governor.restart();
         }
     }
 
+    private @Nullable Writes calmWrites() {
+        Calm known = calm;
+        return known != null && known.writes().count() > 0 && System.nanoTime() - known.untilNanos() < CALM_COUNTS_FOR.toNanos()
+                ? known.writes()
+                : null;
+    }
+
+    /** For a try at a step. It takes no turn, so a rest beside it does not show how writes are without our work. */
+    public Step beginStep() {
+        governor.stepBegins();
+        return governor::stepEnds;
+    }
+
+    /** Closed when the try has ended. */
+    public interface Step extends AutoCloseable {
+        @Override
+        void close();
+    }
+
     /** One at a time. */
     public Stint begin(Pace.Work work) {
         Judge last = lastJudge;
-        Judge judge = last != null && governor.hasJustLeft(last.seat()) ? last : new Judge(latency);
+        Judge judge = last != null && governor.hasJustLeft(last.seat()) ? last : new Judge(latency, calmWrites());
         lastJudge = judge;
         judge.beginOtherWork();
         governor.join(judge.seat());

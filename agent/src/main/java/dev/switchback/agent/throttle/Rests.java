@@ -16,15 +16,20 @@ final class Rests {
     private static final long QUIET_NANOS = Duration.ofMillis(80).toNanos();
     private static final long QUIET_IN_DOUBT_NANOS = Duration.ofMillis(200).toNanos();
 
+    /** A queue drains only by the room that the work leaves, which may be little. */
+    private static final long LONG_SETTLING_NANOS = Duration.ofSeconds(1).toNanos();
+
     /**
      * The part of a rest in which no chunk ran, and the queue that chunks left had drained.
      *
      * @param calledNanos until then the work ran at its full pace
      */
-    record Quiet(long calledNanos, long fromNanos, long toNanos) {}
+    record Quiet(long calledNanos, long fromNanos, long toNanos, boolean isLong) {}
 
     private boolean draining;
     private boolean inDoubt;
+    private boolean longOneAsked;
+    private boolean isLong;
     private long beganNanos;
     private long askedMillis = System.currentTimeMillis();
     private @Nullable Quiet latest;
@@ -39,15 +44,21 @@ final class Rests {
         if (!draining && mayRest && wallMillis / apart != askedMillis / apart) {
             draining = true;
             inDoubt = doubt;
+            isLong = longOneAsked && wallMillis / APART.toMillis() != askedMillis / APART.toMillis();
             beganNanos = now;
         }
         askedMillis = wallMillis;
         if (draining && !chunksRun) {
             draining = false;
-            latest = new Quiet(
-                    beganNanos, now + settleNanos, now + settleNanos + (inDoubt ? QUIET_IN_DOUBT_NANOS : QUIET_NANOS));
+            long from = now + (isLong ? Math.max(settleNanos, LONG_SETTLING_NANOS) : settleNanos);
+            latest = new Quiet(beganNanos, from, from + (inDoubt || isLong ? QUIET_IN_DOUBT_NANOS : QUIET_NANOS), isLong);
+            longOneAsked &= !isLong;
         }
         return draining || nanosLeft() > 0;
+    }
+
+    void askForALongOne() {
+        longOneAsked = true;
     }
 
     /** 0 outside a rest, and while its end is not known. */

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.stream.Stream;
 
 /**
  * A p99 holds while under 1% of a window's writes are slow. This fits a line to a shard's share of slow writes against the streams
@@ -21,10 +22,10 @@ final class SlowWriteBudget {
     /** Work that went too fast is made up for over this part of a window at least, and at no less than this part of the pace. */
     private static final double LEAST_PART = 0.25;
 
-    /** So many stalls may be anyone's doing, and count for no more than the next largest. */
-    private static final int FREAKS = 2;
-
     private static final int FEWEST_FOR_A_TREND = 10;
+
+    /** Standard errors. It is few, since the stalls that the work does cause become rare once it is slowed. */
+    private static final double ERRORS_FOR_MORE_STALLS = 1.3;
 
     /**
      * The line starts from a rest of this length that is like the time before the work. So the work is blamed for any rise until
@@ -43,6 +44,7 @@ final class SlowWriteBudget {
     private final Deque<Noted> stalls = new ArrayDeque<>();
     private final Writes before;
     private double slowShareBefore;
+    private long stallsBefore;
     private double streamsLately;
 
     SlowWriteBudget(Writes before) {
@@ -65,12 +67,8 @@ final class SlowWriteBudget {
                 stalls.add(new Noted(stall, streams));
             }
         }
-        slowShareBefore = before.stallsOver(slowMillis).stream()
-                .map(Writes.Stall::writes)
-                .sorted(Comparator.reverseOrder())
-                .skip(FREAKS)
-                .mapToDouble(writes -> (double) writes / before.count())
-                .sum();
+        stallsBefore = countOfSeveralWrites(before.stallsOver(slowMillis).stream());
+        slowShareBefore = before.usualShareOver(slowMillis);
         intervals.removeIf(interval -> now - interval.endedNanos() > MEMORY.toNanos());
         stalls.removeIf(noted -> now - noted.stall().endedNanos() > MEMORY.toNanos()
                 // The rests have since shown that writes of that length are usual.
@@ -81,7 +79,7 @@ final class SlowWriteBudget {
     double mostStreams() {
         double seconds = intervals.stream().mapToDouble(Interval::seconds).sum();
         Line line = fit(seconds);
-        if (line.slope() <= 0) {
+        if (line.slope() <= 0 || !areStallsMoreThanBefore(seconds)) {
             return Pace.STREAMS;
         }
         // Where writes are often slow anyway, a smaller rise than this could not be told from chance.
@@ -102,6 +100,21 @@ final class SlowWriteBudget {
         return Math.min(Pace.STREAMS, Math.max(spread, evenPace * LEAST_PART));
     }
 
+    /** A steady pace gives the line little to go by, and then a few stalls that come anyway would tilt it. */
+    private boolean areStallsMoreThanBefore(double seconds) {
+        if (stallsBefore <= Writes.FREAKS) {
+            return true;
+        }
+        long lately = countOfSeveralWrites(stalls.stream().map(Noted::stall));
+        long all = lately + stallsBefore;
+        double part = seconds / (seconds + WINDOW.toSeconds());
+        return lately - all * part > ERRORS_FOR_MORE_STALLS * Math.sqrt(all * part * (1 - part));
+    }
+
+    private static long countOfSeveralWrites(Stream<Writes.Stall> some) {
+        return some.filter(stall -> stall.writes() > 2).count();
+    }
+
     /** By least squares, with each interval weighed by its length. */
     private Line fit(double seconds) {
         double work = 0;
@@ -112,10 +125,11 @@ final class SlowWriteBudget {
             squares += interval.seconds() * interval.streams() * interval.streams();
             writes += interval.writes();
         }
+        // The freaks count for no more than the next largest.
         int largest = stalls.stream()
                 .map(noted -> noted.stall().writes())
                 .sorted(Comparator.reverseOrder())
-                .skip(FREAKS)
+                .skip(Writes.FREAKS)
                 .findFirst()
                 .orElse(0);
         if (largest * stalls.size() < FEWEST_FOR_A_TREND || work == 0 || writes == 0) {

@@ -51,6 +51,11 @@ public final class WriteLatency {
         System.arraycopy(millis, 0, millis, kept, kept);
     }
 
+    Writes lastWindow() {
+        long now = System.nanoTime();
+        return between(now - SlowWriteBudget.WINDOW.toNanos(), now);
+    }
+
     /** Those that ended after the one moment, and by the other. */
     synchronized Writes between(long fromNanos, long toNanos) {
         long end = firstAfter(toNanos, recorded);

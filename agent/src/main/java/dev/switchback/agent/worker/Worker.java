@@ -102,7 +102,11 @@ public final class Worker implements AutoCloseable {
     public void patiently(Trouble trouble, BooleanSupplier wanted, PatientStep.Step step) throws InterruptedException {
         BooleanSupplier mayCancel = () -> trouble.equals(applying) && target.mayCancel();
         new PatientStep(target.sessions(), trouble::waitFor, () -> !loops.closed() && wanted.getAsBoolean(), mayCancel)
-                .run(step);
+                .run(attempt -> {
+                    try (var _ = permits.beginStep()) {
+                        step.accept(attempt);
+                    }
+                });
     }
 
     public WorkerLoops loops() {

@@ -246,6 +246,30 @@ class ThrottleTest {
         assertThat(runs).allSatisfy(run -> assertThat(run.worstWindow()).isLessThan(100 * 1.2));
     }
 
+    /** With no copy the p99 is about 85 ms. */
+    @Test
+    void writesThatDriftAndMissTheTargetAnywayDoNotHoldTheCopyBack() {
+        List<Result> runs = run(given -> {
+            onASharedHost(given);
+            given.records = 400_000;
+        });
+
+        expectSeconds(runs, 72);
+        assertThat(runs).allSatisfy(run -> assertThat(run.p99()).isLessThan(85 * 1.25));
+    }
+
+    @Test
+    void suchWritesAreNoExcuseForAQueue() {
+        List<Result> runs = run(given -> {
+            onASharedHost(given);
+            given.coresOfTheLoad = 3.2;
+            given.records = 100_000;
+        });
+
+        expectSeconds(runs, 120);
+        assertThat(runs).allSatisfy(run -> assertThat(run.worstWindow()).isLessThan(150));
+    }
+
     @Test
     void aCopyGoesOnWhereEverythingIsSlowAndUneven() {
         expectSeconds(
@@ -319,6 +343,18 @@ class ThrottleTest {
             given.throttle = new Throttle(20, 2_000);
             given.capLiftedAtSeconds = 10;
         }));
+    }
+
+    private static void onASharedHost(Conditions given) {
+        given.shards = 1;
+        given.agents = 1;
+        given.cores = 4;
+        given.coresOfTheLoad = 1.2;
+        given.writesPerSecond = 390;
+        given.medianWriteMillis = 13;
+        given.drift = 0.45;
+        given.foreignStallsPerSecond = 0.4;
+        given.stallMillis = 90;
     }
 
     private static void onSmallMachines(Conditions given) {
