@@ -41,7 +41,9 @@ public final class Permits {
 
     private @Nullable Writes calmWrites() {
         Calm known = calm;
-        return known != null && known.writes().count() > 0 && System.nanoTime() - known.untilNanos() < CALM_COUNTS_FOR.toNanos()
+        return known != null
+                        && known.writes().count() > 0
+                        && System.nanoTime() - known.untilNanos() < CALM_COUNTS_FOR.toNanos()
                 ? known.writes()
                 : null;
     }

@@ -51,7 +51,8 @@ final class Rests {
         if (draining && !chunksRun) {
             draining = false;
             long from = now + (isLong ? Math.max(settleNanos, LONG_SETTLING_NANOS) : settleNanos);
-            latest = new Quiet(beganNanos, from, from + (inDoubt || isLong ? QUIET_IN_DOUBT_NANOS : QUIET_NANOS), isLong);
+            latest = new Quiet(
+                    beganNanos, from, from + (inDoubt || isLong ? QUIET_IN_DOUBT_NANOS : QUIET_NANOS), isLong);
             longOneAsked &= !isLong;
         }
         return draining || nanosLeft() > 0;
