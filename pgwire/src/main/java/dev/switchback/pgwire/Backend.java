@@ -13,6 +13,7 @@ public final class Backend {
     public static final char COMMAND_COMPLETE = 'C';
     public static final char COPY_DATA = 'd';
     public static final char COPY_IN = 'G';
+    public static final char COPY_OUT = 'H';
     public static final char DATA_ROW = 'D';
     public static final char EMPTY_QUERY = 'I';
     public static final char ERROR = 'E';

@@ -1,6 +1,5 @@
 package dev.switchback.router.sql;
 
-import dev.switchback.protocol.sql.SqlLexer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -11,18 +10,16 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A {@code COPY ... TO STDOUT} in binary form. The server does not describe its rows, so it is asked about the query that gives the same.
+ * A {@code COPY ... TO STDOUT} that may be in binary form. The server does not describe its rows, so it is asked about the query that gives the same.
  *
  * @param wholeTable its name, if the statement lists no columns
  */
 record BinaryCopy(String query, @Nullable String wholeTable) {
     private static final String GENERATED_COLUMNS = SqlFile.named("generated_columns.sql");
 
-    /** The format's name may be quoted either way. */
-    static boolean namesFormat(SqlLexer token) {
-        return token.is("binary")
-                || token.text().equals("'binary'")
-                || token.text().equals("\"binary\"");
+    /** Of a token in lower case. The format's name may be quoted in any way, and the server's reply tells whether it was that. */
+    static boolean mayNameFormat(String token) {
+        return token.contains("binary");
     }
 
     /** Empty for any other statement. */
@@ -38,13 +35,12 @@ record BinaryCopy(String query, @Nullable String wholeTable) {
         int source = first + (tokens.is(first + 1, "binary") ? 2 : 1);
         int opening = -1;
         int to = source;
-        for (int depth = 0; to < tokens.size() && !(depth == 0 && tokens.is(to + 1, "stdout")); to++) {
+        for (int depth = 0; to < tokens.size() && !(depth == 0 && leadsToClient(tokens, to)); to++) {
             opening = depth == 0 && tokens.is(to, "(") ? to : opening;
             depth += tokens.nesting(to);
         }
         boolean isBinary = source > first + 1
-                || IntStream.range(to, tokens.size())
-                        .anyMatch(place -> tokens.is(place, "binary") || tokens.is(place, "'binary'"));
+                || IntStream.range(to, tokens.size()).mapToObj(tokens::word).anyMatch(BinaryCopy::mayNameFormat);
         if (!tokens.is(first, "copy") || !tokens.is(to, "to") || !isBinary) {
             return Optional.empty();
         }
@@ -55,6 +51,10 @@ record BinaryCopy(String query, @Nullable String wholeTable) {
         String enclosed = between(sql, tokens, opening, to - 1);
         return Optional.of(
                 new BinaryCopy(opening == source ? enclosed : "SELECT " + enclosed + " FROM " + table, null));
+    }
+
+    private static boolean leadsToClient(SqlTokens tokens, int place) {
+        return tokens.is(place, "to") && (tokens.is(place + 1, "stdout") || tokens.is(place + 1, "stdin"));
     }
 
     /** Without the comments, which a {@code regclass} may not have. */

@@ -32,6 +32,7 @@ final class NumbersInRows {
     // its first two bytes say.
     private static final int COPY_SIGNATURE = 'P' << Byte.SIZE | 'G';
     private static final int COPY_HEADER_BYTES = 19;
+    private static final int TEXT_FORMAT = 0;
 
     private static final Pattern NUMBER = Pattern.compile("(?<![\\d-])\\d{5,10}(?!\\d)");
     private static final Pattern ONLY_NUMBERS = Pattern.compile("[\\d {},NUL]++");
@@ -129,6 +130,9 @@ final class NumbersInRows {
     /** Null while a row is being held. */
     @Nullable
     Part toClient(Part reply) {
+        if (reply.type() == Backend.COPY_OUT && reply.body().readByte() == TEXT_FORMAT) {
+            endResult();
+        }
         if (columns.isEmpty() || (reply.type() != Backend.DATA_ROW && reply.type() != Backend.COPY_DATA)) {
             return reply;
         }

@@ -146,8 +146,8 @@ final class StatementCutter {
                     wanted = wordsWanted(words.getFirst());
                 }
                 if (words.getFirst().equals("copy")) {
-                    copiesOut |= lexer.is("stdout");
-                    namesBinary |= BinaryCopy.namesFormat(lexer);
+                    copiesOut |= lexer.is("to");
+                    namesBinary |= BinaryCopy.mayNameFormat(lexer.lowerCase());
                 }
                 executed = followsExecute && executed == null ? nameAt(lexer) : executed;
                 followsExecute = lexer.is("execute") && MAY_EXECUTE.contains(words.getFirst());

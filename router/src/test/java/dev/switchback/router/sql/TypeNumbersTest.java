@@ -426,6 +426,9 @@ class TypeNumbersTest extends PortFixture {
                 "COPY (SELECT array_fill('glad'::mood, ARRAY[100000])) TO STDOUT BINARY",
                 "COPY (TABLE kept LIMIT 0) TO STDOUT BINARY",
                 "COPY absent TO STDOUT BINARY",
+                "COPY kept TO STDIN (FORMAT $$binary$$)",
+                "COPY kept TO STDOUT (FORMAT E'binary')",
+                "COPY kept TO STDOUT (FORMAT csv, NULL 'binary')",
                 "CREATE TEMP TABLE t ON COMMIT DROP AS TABLE kept; COPY t TO STDOUT BINARY; COPY kept TO STDOUT; TABLE moods"
             })
     void soHaveThoseOfABinaryCopy(String copy) {
