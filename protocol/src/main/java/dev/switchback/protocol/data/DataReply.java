@@ -45,10 +45,14 @@ public sealed interface DataReply {
     /** 4xx: refused for good (404 {@code not_found} and 412 included). 503: not applied. 504: outcome unknown. */
     record Failed(Problem problem) implements DataReply {}
 
-    /** Builds the codecs of the rare replies now. They are first needed in a handoff, where that would double the stall. */
+    /** Builds the codecs of the rare replies now, and of the port's questions. They are first needed in a handoff, where that would double the stall. */
     static void warmUp() {
-        Stream.of(new Stale(List.of(new Route(Epoch.NONE, LayoutId.addedAt(Epoch.NONE)))), failed(503, "warm_up", ""))
+        Stream.of(new Stale(List.of(new Route(Epoch.NONE, LayoutId.addedAt(Epoch.NONE)))), failed(503, "warm_up", ""), new Decided(Verdict.Yes.CONFIRMED))
                 .forEach(reply -> Json.read(Json.bytes(reply), DataReply.class));
+        Sealed nothing = new Sealed(new Seal(Epoch.NONE, 0, List.of()), List.of());
+        Stream.of(new PortRequest.Routes(), new PortRequest.Vouch(), new PortRequest.Land(nothing))
+                .map(question -> new PortRequest("", 0, List.of(), question))
+                .forEach(request -> Json.read(Json.bytes(request), PortRequest.class));
     }
 
     static DataReply failed(int status, String code, String detail) {
