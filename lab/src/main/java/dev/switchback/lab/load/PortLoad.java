@@ -19,6 +19,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -28,6 +29,7 @@ import java.util.concurrent.Executors;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,9 +37,8 @@ import org.jspecify.annotations.Nullable;
  * salaries of {@link Employees.Shape#FLAT} employees that {@link Load} leaves alone.
  */
 public final class PortLoad extends Traffic {
-    private static final String WRITE = "UPDATE employees SET salary = ? WHERE id = ?"
-            + " RETURNING salary, (extract(epoch FROM clock_timestamp()) * 1000000)::bigint";
-    private static final String READ = "SELECT salary, 0 FROM employees WHERE id = ?";
+    private static final String WRITE = "UPDATE employees SET salary = ? WHERE id = ? RETURNING salary";
+    private static final String READ = "SELECT salary FROM employees WHERE id = ?";
     private static final int FIRST_SALARY = 1;
 
     private final FleetInfo fleet;
@@ -101,7 +102,26 @@ public final class PortLoad extends Traffic {
         mark("end");
         stop();
         checkpoint(layouts);
-        return RowChecker.check(_ -> contentOf(FIRST_SALARY), rows, List.copyOf(exchanges), snapshots);
+        return RowChecker.check(_ -> contentOf(FIRST_SALARY), rows, exchanges.stream().map(this::asItTurnedOut).toList(), snapshots);
+    }
+
+    /** A write whose outcome its client never heard counts from when its salary was first seen, if it ever was. */
+    private Exchange asItTurnedOut(Exchange write) {
+        if (!write.inDoubt()) {
+            return write;
+        }
+        OptionalLong seenBy = LongStream.concat(
+                        exchanges.stream()
+                                .filter(other -> other.key() == write.key() && other.seen() == write.written())
+                                .mapToLong(Exchange::done),
+                        snapshots.stream()
+                                .filter(snapshot -> snapshot.content(write.key()) == write.written())
+                                .mapToLong(Snapshot::to))
+                .min();
+        return seenBy.isEmpty()
+                ? write
+                : new Exchange(write.kind(), write.key(), write.condition(), write.written(), write.scheduled(), write.sent(),
+                        seenBy.getAsLong(), 200, write.version(), write.written(), 0, null);
     }
 
     @Override
@@ -170,7 +190,6 @@ public final class PortLoad extends Traffic {
         Exchange send(Kind kind, int key, int salary, long due) {
             boolean writes = kind != Kind.GET;
             long seen = Content.ABSENT;
-            long serverMicros = 0;
             int status = 404;
             long sent = System.nanoTime();
             try (PreparedStatement statement = connected().prepareStatement(writes ? WRITE : READ)) {
@@ -181,13 +200,12 @@ public final class PortLoad extends Traffic {
                 try (ResultSet row = statement.executeQuery()) {
                     if (row.next()) {
                         seen = contentOf(row.getInt(1));
-                        serverMicros = row.getLong(2);
                         status = 200;
                     }
                 }
             } catch (SQLException e) {
                 noteFailure("SQLSTATE " + e.getSQLState(), due);
-                status = 504;
+                status = String.valueOf(e.getSQLState()).startsWith("08") ? 504 : 503;
                 hangUp();
             }
             return new Exchange(
@@ -199,7 +217,8 @@ public final class PortLoad extends Traffic {
                     sent,
                     System.nanoTime(),
                     status,
-                    serverMicros,
+                    // A key has one session, so its writes come in the order of their salaries.
+                    salary,
                     seen,
                     0,
                     null);
