@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.slf4j.LoggerFactory;
 
@@ -140,11 +141,7 @@ final class LinkSteps {
                 next.fences().finishKeys(attempt);
             }
             to.side().takeTypeNumbers();
-            to.side()
-                    .warmTraffic(SESSIONS_THAT_SERVE
-                            * (to.equals(old)
-                                    ? dataset.slicing().linksPerShard()
-                                    : StorePair.linksPerNewShard(dataset)));
+            to.side().warmTraffic(SESSIONS_THAT_SERVE * ownLinksAt(to));
         }
         // Before the close too, so that the closed time is a few round trips, and so that a mirror which refuses closes
         // nothing.
@@ -168,6 +165,15 @@ final class LinkSteps {
             passSequences(from, Collections.max(epochs));
             open(held.fences(), epochs, Fences.Occasion.HANDOFF);
         }
+    }
+
+    /** How many of that server's links this link's agent has. */
+    private int ownLinksAt(End end) {
+        IntUnaryOperator shardOf = link -> end.equals(old) ? dataset.slicing().link(link).from() : dataset.slicing().link(link).to();
+        return (int) IntStream.range(0, dataset.shards().size())
+                .filter(link -> shardOf.applyAsInt(link) == shardOf.applyAsInt(ends.link())
+                        && Objects.equals(dataset.shards().get(link).agent(), orders.agent()))
+                .count();
     }
 
     private void passSequences(End from, Epoch handoff) {

@@ -15,8 +15,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Checks a history of plain statements. A write's version is the server's clock while it held the row's lock, which
- * gives a key's writes their order. A statement that failed must have had no effect.
+ * Checks a history of plain statements. The versions give a key's writes their order, as the server's clock does while
+ * each held the row's lock. A statement that failed must have had no effect.
  */
 public final class RowChecker {
     /** The longest time for which a key may have had some content. */

@@ -44,7 +44,7 @@ public record StorePair(
     /** Longer than the new store lets a paused holder keep its transaction. */
     private static final Duration DRAIN_PATIENCE = Duration.ofSeconds(10);
 
-    public static int linksPerNewShard(DatasetOrders orders) {
+    static int linksPerNewShard(DatasetOrders orders) {
         return Math.ceilDiv(
                 orders.shards().size(), Ordered.move(orders).store().shards().size());
     }
