@@ -43,7 +43,17 @@ A JVM's first landing took 28 ms to build its codecs, in the router and again in
 3. Under load they did not wait for landings at all, but for the new server's lock table: see [a seal without pg_locks](a-seal-without-pg-locks.md).
 
 ## Figures
-@FIGURES@
+`bin/bench links` on 32 quiet cores, with statements of over 1 ms logged, **one run**. It has [one owner](one-owner-for-a-server.md) and the joint steps, and our first mend of the warming. No request failed.
+
+| 64 links, 100 writes a second | Longest wait, ms: routed; by the port | The command, s |
+|---|---|---|
+| Cutover; the second | 394; 886, and 141; 199 | 4.0; 2.5 |
+| Rollback | 622; 860 | 3.9 |
+| Contract | 282; 295 | 15.0 |
+
+Contract's hold lasted 265 ms, of which the step for all 64 links took 13. Its command then spent 13 s clearing the old shards one after the other, so that now goes eight at a time.
 
 ## What stands in the way
-@WAY@
+- A session that leaves a server asks it which routines it may have run. That query is planned each time, for about 20 ms, and in a rollback all sessions ask one server.
+- Contract's hold lasts until the slowest old shard has renamed its tables. On one machine they share its processors.
+- A reshard that makes a store wider has an agent for each old shard, so each new server's gate is still taken once by each of those.

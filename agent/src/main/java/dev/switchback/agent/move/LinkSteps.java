@@ -169,7 +169,9 @@ final class LinkSteps {
 
     /** How many of that server's links this link's agent has. */
     private int ownLinksAt(End end) {
-        IntUnaryOperator shardOf = link -> end.equals(old) ? dataset.slicing().link(link).from() : dataset.slicing().link(link).to();
+        IntUnaryOperator shardOf = link -> end.equals(old)
+                ? dataset.slicing().link(link).from()
+                : dataset.slicing().link(link).to();
         return (int) IntStream.range(0, dataset.shards().size())
                 .filter(link -> shardOf.applyAsInt(link) == shardOf.applyAsInt(ends.link())
                         && Objects.equals(dataset.shards().get(link).agent(), orders.agent()))

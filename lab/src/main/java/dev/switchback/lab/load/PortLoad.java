@@ -102,7 +102,11 @@ public final class PortLoad extends Traffic {
         mark("end");
         stop();
         checkpoint(layouts);
-        return RowChecker.check(_ -> contentOf(FIRST_SALARY), rows, exchanges.stream().map(this::asItTurnedOut).toList(), snapshots);
+        return RowChecker.check(
+                _ -> contentOf(FIRST_SALARY),
+                rows,
+                exchanges.stream().map(this::asItTurnedOut).toList(),
+                snapshots);
     }
 
     /** A write whose outcome its client never heard counts from when its salary was first seen, if it ever was. */
@@ -120,8 +124,19 @@ public final class PortLoad extends Traffic {
                 .min();
         return seenBy.isEmpty()
                 ? write
-                : new Exchange(write.kind(), write.key(), write.condition(), write.written(), write.scheduled(), write.sent(),
-                        seenBy.getAsLong(), 200, write.version(), write.written(), 0, null);
+                : new Exchange(
+                        write.kind(),
+                        write.key(),
+                        write.condition(),
+                        write.written(),
+                        write.scheduled(),
+                        write.sent(),
+                        seenBy.getAsLong(),
+                        200,
+                        write.version(),
+                        write.written(),
+                        0,
+                        null);
     }
 
     @Override

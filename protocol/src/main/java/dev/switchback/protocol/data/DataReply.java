@@ -47,7 +47,10 @@ public sealed interface DataReply {
 
     /** Builds the codecs of the rare replies now, and of the port's questions. They are first needed in a handoff, where that would double the stall. */
     static void warmUp() {
-        Stream.of(new Stale(List.of(new Route(Epoch.NONE, LayoutId.addedAt(Epoch.NONE)))), failed(503, "warm_up", ""), new Decided(Verdict.Yes.CONFIRMED))
+        Stream.of(
+                        new Stale(List.of(new Route(Epoch.NONE, LayoutId.addedAt(Epoch.NONE)))),
+                        failed(503, "warm_up", ""),
+                        new Decided(Verdict.Yes.CONFIRMED))
                 .forEach(reply -> Json.read(Json.bytes(reply), DataReply.class));
         Sealed nothing = new Sealed(new Seal(Epoch.NONE, 0, List.of()), List.of());
         Stream.of(new PortRequest.Routes(), new PortRequest.Vouch(), new PortRequest.Land(nothing))
