@@ -199,6 +199,19 @@ class FoldingTest {
         }
     }
 
+    @Test
+    void aValueThatIsSentBackIsComparedWithTheStateBeforeItAndNotWithTheStoredOne() throws SQLException {
+        try (Rig rig = Shape.ADOPTED.reach()) {
+            rig.database.write("UPDATE staff SET notes = '[1,    2]' WHERE id = 1");
+
+            rig.group(
+                    rig.operation(Kind.PUT, List.of("1"), "{\"notes\": []}"),
+                    rig.operation(Kind.PUT, List.of("1"), "{\"notes\": [1, 2]}"));
+
+            assertThat(rig.database.texts("SELECT notes FROM staff WHERE id = 1")).containsExactly("[1, 2]");
+        }
+    }
+
     private static boolean folds(Rig rig) {
         Authority authority = new PostgresShard(rig.datasetShard()).authority();
         List<RecordResult> results = authority
