@@ -161,6 +161,11 @@ public final class Load extends Traffic {
         workload.focus(share);
     }
 
+    /** The seed decides it, and with it what a write to that record costs. */
+    public int hottestRecordBytes() {
+        return workload.hottestRecordBytes();
+    }
+
     /** For when a later migration has given the same shards other tables. */
     public void readFrom(LayoutStores changed) {
         stores = changed;

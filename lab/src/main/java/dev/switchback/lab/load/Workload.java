@@ -44,6 +44,10 @@ final class Workload {
         hotShare = share;
     }
 
+    int hottestRecordBytes() {
+        return employees.record(keys.hottest(), 1).length();
+    }
+
     Request next() {
         requests++;
         return requests % 2 == 1 ? write(requests) : read();
