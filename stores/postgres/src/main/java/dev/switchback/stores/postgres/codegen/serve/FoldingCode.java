@@ -67,7 +67,9 @@ record FoldingCode(Blueprint blueprint, LayoutCode layouts) {
                                                                 + layouts.differingInOne(table, true) + ")"))
                                         .render(TEMPLATES + "require_no_more"))
                 .with("misfitsAreRefused", migration == null ? "false" : template.fill("${code}.misfits_refused(k)"))
-                .with("inOldLayout", inLayout(template, old, old.tables()))
+                .with("inOldLayout", new OneRecordCode(blueprint, layouts.form()).isOneRow()
+ ? scopeOf(old.root()).with("guards", scopeOf(old.root()).render(TEMPLATES + "guard")).render(TEMPLATES + "in_one_row")
+ : inLayout(template, old, old.tables()))
                 .with(
                         "inNewLayout",
                         migration == null ? "NULL;" : inLayout(template, migration.next(), blueprint.newTables()))
@@ -106,6 +108,13 @@ record FoldingCode(Blueprint blueprint, LayoutCode layouts) {
     }
 
     private SqlTemplate scopeOf(MappedTable table) {
+        SqlTemplate scope = withColumns(table);
+        List<String> own = table.identity().subList(table.key().size(), table.identity().size());
+        return scope.with("rowPasses", scope.render(TEMPLATES + "row_passes"))
+                .with("ownIdentity", own.isEmpty() ? "true" : "(" + Sql.list(own, name -> typed(table.table().column(name))) + ")");
+    }
+
+    private SqlTemplate withColumns(MappedTable table) {
         return layouts.scopeOf(table)
                 .with("first", placeOfRules(table))
                 .with("last", placeOfRules(table) + columns(table).size() - 1)

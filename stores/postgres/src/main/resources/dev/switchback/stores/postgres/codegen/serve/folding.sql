@@ -105,6 +105,17 @@ ${guards}
     RETURN false;
   END IF;
 
+-- name: in_one_row
+${guards}
+  -- The record is its row, so this needs no statement.
+  DECLARE
+    t ALIAS FOR _record;
+  BEGIN
+    IF t.${firstKeyField} IS NOT NULL AND (${rowPasses}) IS NOT TRUE THEN
+      RETURN false;
+    END IF;
+  END;
+
 -- name: guard
   IF 4 <= ANY (_rules[${first}:${last}]) THEN
     IF EXISTS (SELECT FROM (SELECT *, true AS _present FROM (${wanted}) t) w
@@ -115,13 +126,15 @@ ${guards}
   END IF;
 
 -- name: rows
-${given} AS MATERIALIZED (${wanted}),
-${shadow} AS (SELECT ${typed} FROM ${given} t)
+${given} AS (${wanted}),
+${shadow} AS NOT MATERIALIZED (SELECT ${typed} FROM ${given} t)
+
+-- name: row_passes
+-- An entry of a B-tree may have 2,704 bytes.
+${matches} AND ${valuesPass} AND ${indexedBytes} < 2000
 
 -- name: rows_pass
--- An entry of a B-tree may have 2,704 bytes.
-NOT EXISTS (SELECT FROM ${given} t WHERE (${matches} AND ${valuesPass} AND ${indexedBytes} < 2000) IS NOT TRUE)
-AND NOT EXISTS (SELECT FROM ${shadow} GROUP BY ${identity} HAVING count(*) > 1)
+(SELECT count(*) = count(DISTINCT ${ownIdentity}) FILTER (WHERE ${rowPasses}) FROM ${given} t)
 
 -- name: pass_over
         -- Of tick.sql. The write before this one has left its state in _given.
