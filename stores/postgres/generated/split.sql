@@ -6498,23 +6498,15 @@ SELECT "id", "name", "pay_history" FROM "switchbackfn_employees"."wait for contr
       RETURN false;
     END IF;
   END IF;
-  -- The layout's own query reads the rows that the tables would hold, which here have the tables' names.
-  IF _record."id" IS NOT NULL AND (
-    WITH _rows_0 AS MATERIALIZED (WITH record AS (SELECT r."id" AS "id", r."name" AS "name", r."pay_history" AS "pay_history" FROM (SELECT (_record).*) r WHERE r."id" IS NOT NULL)
-SELECT q."id"::bigint AS "id", q."name"::text AS "name", q."pay_history"::jsonb AS "pay_history" FROM (
-SELECT "id", "name", "pay_history" FROM record
-) q),
-"employees" AS (SELECT t."id"::bigint AS "id", t."name"::text AS "name", t."pay_history"::jsonb AS "pay_history" FROM _rows_0 t)
-    SELECT true AND
--- An entry of a B-tree may have 2,704 bytes.
-NOT EXISTS (SELECT FROM _rows_0 t WHERE (t."id" = k.k1 AND (_rules[1] & 1 = 0 OR num_nulls(t."id") = 0) AND (_rules[2] & 1 = 0 OR num_nulls(t."name") = 0) AND (_rules[3] & 1 = 0 OR num_nulls(t."pay_history") = 0) AND CASE WHEN _rules[1] & 2 > 0 THEN coalesce(pg_column_size(t."id"), 0) ELSE 0 END + CASE WHEN _rules[2] & 2 > 0 THEN coalesce(pg_column_size(t."name"), 0) ELSE 0 END + CASE WHEN _rules[3] & 2 > 0 THEN coalesce(pg_column_size(t."pay_history"), 0) ELSE 0 END < 2000) IS NOT TRUE)
-AND NOT EXISTS (SELECT FROM "employees" GROUP BY "id" HAVING count(*) > 1) AND record_image_eq((SELECT ROW(q."id", q."name", q."pay_history")::"switchbackfn_employees".record FROM (
-SELECT r."id" AS "id", r."name" AS "name", r."pay_history" AS "pay_history" FROM (
-SELECT "id", "name", "pay_history" FROM "employees"
-) r
-) q WHERE q."id" = k.k1), _record)) IS NOT TRUE THEN
-    RETURN false;
-  END IF;
+  -- The record is its row, so this needs no statement.
+  DECLARE
+    t ALIAS FOR _record;
+  BEGIN
+    IF t."id" IS NOT NULL AND (-- An entry of a B-tree may have 2,704 bytes.
+t."id" = k.k1 AND (_rules[1] & 1 = 0 OR num_nulls(t."id") = 0) AND (_rules[2] & 1 = 0 OR num_nulls(t."name") = 0) AND (_rules[3] & 1 = 0 OR num_nulls(t."pay_history") = 0) AND CASE WHEN _rules[1] & 2 > 0 THEN coalesce(pg_column_size(t."id"), 0) ELSE 0 END + CASE WHEN _rules[2] & 2 > 0 THEN coalesce(pg_column_size(t."name"), 0) ELSE 0 END + CASE WHEN _rules[3] & 2 > 0 THEN coalesce(pg_column_size(t."pay_history"), 0) ELSE 0 END < 2000) IS NOT TRUE THEN
+      RETURN false;
+    END IF;
+  END;
   IF _must_fit THEN
   IF 4 <= ANY (_rules[4:6]) THEN
     IF EXISTS (SELECT FROM (SELECT *, true AS _present FROM (WITH record AS (SELECT r."id" AS "id", r."name" AS "name", r."pay_history" AS "pay_history" FROM (SELECT (_record).*) r WHERE r."id" IS NOT NULL)
@@ -6529,20 +6521,19 @@ SELECT "employee_id", "period", "gross" FROM "switchbackfn_employees"."wait for 
   END IF;
   -- The layout's own query reads the rows that the tables would hold, which here have the tables' names.
   IF _record."id" IS NOT NULL AND (
-    WITH _rows_0 AS MATERIALIZED (WITH record AS (SELECT r."id" AS "id", r."name" AS "name", r."pay_history" AS "pay_history" FROM (SELECT (_record).*) r WHERE r."id" IS NOT NULL)
+    WITH _rows_0 AS (WITH record AS (SELECT r."id" AS "id", r."name" AS "name", r."pay_history" AS "pay_history" FROM (SELECT (_record).*) r WHERE r."id" IS NOT NULL)
 SELECT q."id"::bigint AS "id", q."name"::text AS "name", q."pay_history"::jsonb AS "pay_history" FROM (
 SELECT "id", "name", "pay_history" FROM record
 ) q),
-"employees" AS (SELECT t."id"::bigint AS "id", t."name"::text AS "name", t."pay_history"::jsonb AS "pay_history" FROM _rows_0 t),
-_rows_1 AS MATERIALIZED (WITH record AS (SELECT r."id" AS "id", r."name" AS "name", r."pay_history" AS "pay_history" FROM (SELECT (_record).*) r WHERE r."id" IS NOT NULL)
+"employees" AS NOT MATERIALIZED (SELECT t."id"::bigint AS "id", t."name"::text AS "name", t."pay_history"::jsonb AS "pay_history" FROM _rows_0 t),
+_rows_1 AS (WITH record AS (SELECT r."id" AS "id", r."name" AS "name", r."pay_history" AS "pay_history" FROM (SELECT (_record).*) r WHERE r."id" IS NOT NULL)
 SELECT q."employee_id"::bigint AS "employee_id", q."period"::text AS "period", q."gross"::numeric AS "gross" FROM (
 SELECT r.id AS employee_id, p.* FROM record r, jsonb_to_recordset(r.pay_history) p(period text, gross numeric)
 ) q),
-"pay_periods" AS (SELECT t."employee_id"::bigint AS "employee_id", t."period"::text AS "period", t."gross"::numeric AS "gross" FROM _rows_1 t)
+"pay_periods" AS NOT MATERIALIZED (SELECT t."employee_id"::bigint AS "employee_id", t."period"::text AS "period", t."gross"::numeric AS "gross" FROM _rows_1 t)
     SELECT true AND
--- An entry of a B-tree may have 2,704 bytes.
-NOT EXISTS (SELECT FROM _rows_1 t WHERE (t."employee_id" = k.k1 AND (_rules[4] & 1 = 0 OR num_nulls(t."employee_id") = 0) AND (_rules[5] & 1 = 0 OR num_nulls(t."period") = 0) AND (_rules[6] & 1 = 0 OR num_nulls(t."gross") = 0) AND CASE WHEN _rules[4] & 2 > 0 THEN coalesce(pg_column_size(t."employee_id"), 0) ELSE 0 END + CASE WHEN _rules[5] & 2 > 0 THEN coalesce(pg_column_size(t."period"), 0) ELSE 0 END + CASE WHEN _rules[6] & 2 > 0 THEN coalesce(pg_column_size(t."gross"), 0) ELSE 0 END < 2000) IS NOT TRUE)
-AND NOT EXISTS (SELECT FROM "pay_periods" GROUP BY "employee_id", "period" HAVING count(*) > 1) AND record_image_eq((SELECT ROW(q."id", q."name", q."pay_history")::"switchbackfn_employees".record FROM (
+(SELECT count(*) = count(DISTINCT (t."period"::text)) FILTER (WHERE -- An entry of a B-tree may have 2,704 bytes.
+t."employee_id" = k.k1 AND (_rules[4] & 1 = 0 OR num_nulls(t."employee_id") = 0) AND (_rules[5] & 1 = 0 OR num_nulls(t."period") = 0) AND (_rules[6] & 1 = 0 OR num_nulls(t."gross") = 0) AND CASE WHEN _rules[4] & 2 > 0 THEN coalesce(pg_column_size(t."employee_id"), 0) ELSE 0 END + CASE WHEN _rules[5] & 2 > 0 THEN coalesce(pg_column_size(t."period"), 0) ELSE 0 END + CASE WHEN _rules[6] & 2 > 0 THEN coalesce(pg_column_size(t."gross"), 0) ELSE 0 END < 2000) FROM _rows_1 t) AND record_image_eq((SELECT ROW(q."id", q."name", q."pay_history")::"switchbackfn_employees".record FROM (
 SELECT r."id" AS "id", r."name" AS "name", r."pay_history" AS "pay_history" FROM (
 SELECT e.id, e.name,
        to_jsonb(ARRAY(SELECT p FROM (SELECT period, gross FROM pay_periods WHERE employee_id = e.id) p
