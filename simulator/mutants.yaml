@@ -400,8 +400,8 @@
 - name: search-posted-more
   rule: A write's own documents suffice only if it posted nothing else
   file: postgres/shard/HandedDocuments.java
-  text: 'array == null || FurtherRecords.wereWritten(row)'
-  replacement: 'array == null'
+  text: 'parts == null || FurtherRecords.wereWritten(row)'
+  replacement: 'parts == null'
   test: stores/postgres HandedDocumentsTest#aWriteWhoseTriggerWritesAnotherRecordAtCommitHandsOverNothing
 - name: search-handed-only
   rule: They answer nobody but their writers

@@ -32,6 +32,10 @@ public final class Calls {
                     if (Set.of("siblings", "loads").contains(method.getName())) {
                         return Optional.empty();
                     }
+                    // They reach no server. Folding changes no answer, so the stores in memory do without.
+                    if (Set.of("foldsWrites", "takesReadsAlong").contains(method.getName())) {
+                        return false;
+                    }
                     // It is calls of two servers, between which anything may happen.
                     if (method.getName().equals("installAfter")) {
                         return InvocationHandler.invokeDefault(proxy, method, given);
