@@ -10,6 +10,7 @@ import dev.switchback.protocol.data.RecordResult;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.stores.api.Authority;
 import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.shard.PostgresShard;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -80,7 +81,8 @@ class FoldingTest {
     @SuppressWarnings("ImmutableEnumChecker") // The steps keep nothing.
     enum Shape {
         ADOPTED("", _ -> {}),
-        WITH_A_PLAIN_INDEX("CREATE INDEX ON staff (name)", _ -> {}),
+        // The extension brings operators for arrays that rival the server's own.
+        WITH_A_PLAIN_INDEX("CREATE EXTENSION intarray; CREATE INDEX ON staff (name)", _ -> {}),
         WITH_RULES(RULES, _ -> {}),
         WITH_AN_INDEX_FED("", Indexed::feed),
         MIRRORED("", rig -> rig.expand(split(""))),
@@ -209,6 +211,37 @@ class FoldingTest {
                     rig.operation(Kind.PUT, List.of("1"), "{\"notes\": [1, 2]}"));
 
             assertThat(rig.database.texts("SELECT notes FROM staff WHERE id = 1")).containsExactly("[1, 2]");
+        }
+    }
+
+    /** Under an old snapshot, each look-up of a hot record walks thousands of dead rows. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "serve(array_fill('PUT'::text, '{N}'), array_fill('1'::text, ARRAY[2 * N]), array_fill(epoch, ARRAY[2 * N]),"
+                        + " array_fill('{}'::text, '{N}'), '{}', '{}', 1000, 1000000)",
+                "read(array_fill('1'::text, '{N}'), array_fill(epoch, '{N}'))"
+            })
+    void aRecordIsLookedUpNoMoreOftenForManyRequestsThanForTwo(String call) throws SQLException {
+        try (Rig rig = Shape.CUT_OVER.reach()) {
+            rig.put("1", "{}");
+            assertThat(lookUps(rig, call, 40)).isPositive().isEqualTo(lookUps(rig, call, 2));
+        }
+    }
+
+    private static long lookUps(Rig rig, String call, int requests) {
+        String scans = """
+                SELECT sum(pg_stat_get_xact_numscans(id))
+                FROM unnest('{staff_pkey,slips_pkey,switchback_things.versions_pkey}'::regclass[]) id""";
+        String query = "SELECT count(*) FROM (SELECT max(epoch) AS epoch FROM switchback_things.fences) f, switchbackfn_things."
+                + call.replaceAll("\\bN\\b", String.valueOf(requests));
+        try (Session session = rig.datasetShard().server().foreground()) {
+            session.begin("");
+            // Planning looks into indexes too.
+            session.number(query);
+            long before = session.number(scans);
+            session.number(query);
+            return session.number(scans) - before;
         }
     }
 

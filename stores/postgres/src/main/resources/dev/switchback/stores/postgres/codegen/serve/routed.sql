@@ -197,13 +197,15 @@ DECLARE
   _fences bigint[] := ${code}.epochs();
 BEGIN
   IF current_setting('synchronous_standby_names') <> '' THEN
-    _ignored := ${code}.require_confirmed(_keys);
+    _ignored := ${code}.require_confirmed(ARRAY(SELECT DISTINCT unnest(_keys)));
   END IF;
   RETURN QUERY
-    SELECT n::integer, CASE WHEN stale THEN 'STALE' WHEN record IS NULL THEN 'NOT_FOUND' ELSE 'FOUND' END,
+    SELECT unnest(numbers)::integer, CASE WHEN stale THEN 'STALE' WHEN record IS NULL THEN 'NOT_FOUND' ELSE 'FOUND' END,
            epoch, coalesce(counter, 0), record, NULL::text[]
-    FROM (SELECT k.n, ${readIsStale} AS stale, ${shownEpoch} AS epoch, v.counter, to_json(${loadAuthorityOfRow})::text AS record
-          FROM unnest(_keys, _epochs) WITH ORDINALITY k(${keyNames}, asked, n)
+    FROM (SELECT k.numbers, ${readIsStale} AS stale, ${shownEpoch} AS epoch, v.counter, to_json(${loadAuthorityOfRow})::text AS record
+          -- Each record once, as in tick.sql.
+          FROM (SELECT ${keyNames}, asked, array_agg(n) AS numbers
+                FROM unnest(_keys, _epochs) WITH ORDINALITY k(${keyNames}, asked, n) GROUP BY ${keyNames}, asked) k
           LEFT JOIN LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v ON true
           OFFSET 0) found;
 ${afterRead}

@@ -1,5 +1,8 @@
 -- All that separate clients have asked of a shard in one tick, where nothing of the user's runs. It answers as routed.sql would.
 -- Each write is decided in memory, in order. Where folding.sql allows it, only a record's last state is stored.
+--
+-- Each statement looks a record up once, however many ask for it. While an old snapshot is open, a hot record's rows have thousands of
+-- dead versions, which every look-up walks.
 
 -- name: signature
 -- The operations are the writes, which _kinds counts, and then the reads. It gives no row, and has done nothing, if the tables
@@ -76,32 +79,38 @@ BEGIN
   -- The reads come first, so they show only what has been committed.
   IF cardinality(_epochs) > _writes THEN
     FOR _result IN
-      SELECT k.n + _writes, CASE WHEN ${readIsStale} THEN 'STALE' END, ${shownEpoch}, coalesce(v.counter, 0), to_json(${loadAuthority})::text, NULL
-      FROM unnest(_all[_writes + 1:], _epochs[_writes + 1:]) WITH ORDINALITY k(${keyNames}, asked, n)
-      LEFT JOIN LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v ON true
+      SELECT unnest(numbers) + _writes, outcome, epoch, counter, record, NULL
+      FROM (SELECT k.numbers, CASE WHEN ${readIsStale} THEN 'STALE' END AS outcome, ${shownEpoch} AS epoch, coalesce(v.counter, 0) AS counter,
+                   to_json(${loadAuthority})::text AS record
+            FROM (SELECT ${keyNames}, asked, array_agg(n) AS numbers
+                  FROM unnest(_all[_writes + 1:], _epochs[_writes + 1:]) WITH ORDINALITY k(${keyNames}, asked, n) GROUP BY ${keyNames}, asked) k
+            LEFT JOIN LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v ON true
+            OFFSET 0) found
     LOOP
       _result.outcome := coalesce(_result.outcome, CASE WHEN _result.record IS NULL THEN 'NOT_FOUND' ELSE 'FOUND' END);
 ${giveResult}
     END LOOP;
     IF _has_standbys THEN
-      _ignored := ${code}.require_confirmed(_all[_writes + 1:]);
+      _ignored := ${code}.require_confirmed(ARRAY(SELECT DISTINCT unnest(_all[_writes + 1:])));
     END IF;
   END IF;
 
   -- In the order of their keys, so that two calls do not deadlock.
-  PERFORM FROM (SELECT * FROM unnest(_all[:_writes], _epochs[:_writes]) k(${keyNames}, asked) WHERE NOT ${readIsStale} ORDER BY ${keyNames}) k,
+  PERFORM FROM (SELECT DISTINCT ${keyNames} FROM unnest(_all[:_writes], _epochs[:_writes]) k(${keyNames}, asked)
+                WHERE NOT ${readIsStale} ORDER BY ${keyNames}) k,
     LATERAL (SELECT FROM ${root} t WHERE ${rootMatches} FOR NO KEY UPDATE) locked;
 
   LOOP
     k := NULL;
     _count := 0;
     FOR _found IN
-      SELECT k.n::integer, ROW(${keyOfK})::${code}.key AS key, ${epochOfK} AS fence, ${shownEpoch} AS epoch, coalesce(v.counter, 0) AS counter,
-             (SELECT true FROM ${root} t WHERE ${rootMatches}) IS NOT NULL AS present, ${givesRecord} AS shown
-      FROM unnest(_all[:_writes]) WITH ORDINALITY k(${keyNames}, n)
-      LEFT JOIN LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v ON true
-      WHERE _left IS NULL OR k.n = ANY (_left)
-      ORDER BY ${keyOfK}, k.n
+      SELECT unnest(numbers) AS n, key, fence, epoch, counter, present, shown
+      FROM (SELECT k.numbers, ROW(${keyOfK})::${code}.key AS key, ${epochOfK} AS fence, ${shownEpoch} AS epoch, coalesce(v.counter, 0) AS counter,
+                   (SELECT true FROM ${root} t WHERE ${rootMatches}) IS NOT NULL AS present, ${givesRecord} AS shown
+            FROM (SELECT ${keyNames}, array_agg(n::integer ORDER BY n) AS numbers FROM unnest(_all[:_writes]) WITH ORDINALITY k(${keyNames}, n)
+                  WHERE _left IS NULL OR n = ANY (_left) GROUP BY ${keyNames}) k
+            LEFT JOIN LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v ON true
+            ORDER BY ${keyOfK} OFFSET 0) found
     LOOP
       IF ${writeIsStale} THEN
         RETURN NEXT ROW(_found.n, 'STALE', 0::bigint, 0::bigint, NULL, NULL)::${code}.result;
@@ -129,7 +138,7 @@ ${giveResult}
         -- As in decide(). A state that is yet to be stored makes the commit wait anyway.
         IF _outcome = 'NOT_FOUND' AND NOT _is_unstored THEN
           PERFORM FROM ${state}.versions t WHERE ${versionMatches} FOR KEY SHARE;
-        ELSIF _outcome = 'PRECONDITION_FAILED' AND _has_standbys THEN
+        ELSIF _outcome = 'PRECONDITION_FAILED' AND NOT _is_unstored AND _has_standbys THEN
           _ignored := ${code}.require_confirmed(ARRAY[k]);
         END IF;
         RETURN NEXT ROW(_found.n, _outcome, 0::bigint, 0::bigint, NULL, NULL)::${code}.result;
