@@ -7152,16 +7152,18 @@ DECLARE
 BEGIN
   PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" WHERE false) locked LIMIT 0;
   IF current_setting('synchronous_standby_names') <> '' THEN
-    _ignored := "switchbackfn_leave_requests".require_confirmed(_keys);
+    _ignored := "switchbackfn_leave_requests".require_confirmed(ARRAY(SELECT DISTINCT unnest(_keys)));
   END IF;
   RETURN QUERY
-    SELECT n::integer, CASE WHEN stale THEN 'STALE' WHEN record IS NULL THEN 'NOT_FOUND' ELSE 'FOUND' END,
+    SELECT unnest(numbers)::integer, CASE WHEN stale THEN 'STALE' WHEN record IS NULL THEN 'NOT_FOUND' ELSE 'FOUND' END,
            epoch, coalesce(counter, 0), record, NULL::text[]
-    FROM (SELECT k.n, k.asked IS DISTINCT FROM (SELECT f.epoch FROM "switchbackfn_leave_requests".valid_fences f WHERE f.slice = ((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer AND f.authority) AS stale, -- The epoch of the version v, as clients see it. The scan is planned away. What stays is that the plan depends on the tables.
+    FROM (SELECT k.numbers, k.asked IS DISTINCT FROM (SELECT f.epoch FROM "switchbackfn_leave_requests".valid_fences f WHERE f.slice = ((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer AND f.authority) AS stale, -- The epoch of the version v, as clients see it. The scan is planned away. What stays is that the plan depends on the tables.
 greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)") THEN "switchbackfn_leave_requests".least_epoch() END) AS epoch, v.counter, to_json((SELECT ROW(q."employee_id", q."id", q."first_day", q."days", q."reason", q."status", q."note", q."revision")::"switchbackfn_leave_requests".record FROM (
 SELECT * FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (old)" WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])
 ) q WHERE q."employee_id" = k.k1 AND q."id" = k.k2))::text AS record
-          FROM unnest(_keys, _epochs) WITH ORDINALITY k(k1, k2, asked, n)
+          -- Each record once, as in tick.sql.
+          FROM (SELECT k1, k2, asked, array_agg(n) AS numbers
+                FROM unnest(_keys, _epochs) WITH ORDINALITY k(k1, k2, asked, n) GROUP BY k1, k2, asked) k
           LEFT JOIN LATERAL (SELECT epoch, counter FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) v ON true
           OFFSET 0) found;
   RETURN QUERY

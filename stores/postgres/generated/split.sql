@@ -1090,6 +1090,7 @@ BEGIN
       SELECT indrelid, array_remove(indkey::smallint[], 0::smallint) || ARRAY(
                SELECT m[1]::smallint FROM regexp_matches(concat(indexprs, indpred), ':varattno (\d+)', 'g') m) AS numbers,
              indexprs IS NULL AND indpred IS NULL AND amname IN ('btree', 'hash', 'gin', 'brin') AND NOT indisexclusion
+               AND NOT EXISTS (SELECT FROM pg_opclass WHERE oid = ANY (indclass::oid[]) AND opcnamespace <> 'pg_catalog'::regnamespace)
                AND (NOT indisunique OR indisprimary AND "switchbackfn_employees".column_names(indrelid, (indkey::smallint[])[:indnkeyatts - 1]) @> own.identity) AS is_plain
       FROM own JOIN pg_index ON indrelid = own.id JOIN pg_class c ON c.oid = indexrelid JOIN pg_am am ON am.oid = c.relam),
     checks AS (SELECT c.* FROM own JOIN pg_constraint c ON conrelid = own.id WHERE contype = 'c'),
@@ -1105,7 +1106,7 @@ BEGIN
     SELECT array_agg((
              attnotnull::integer
              + 2 * EXISTS (SELECT FROM indexes WHERE indrelid = attrelid AND attnum = ANY (numbers))::integer
-             + 4 * EXISTS (SELECT FROM guards g WHERE g.id = attrelid AND numbers && ARRAY[attnum, 0]::smallint[])::integer)::smallint
+             + 4 * EXISTS (SELECT FROM guards g WHERE g.id = attrelid AND (attnum = ANY (numbers) OR 0 = ANY (numbers)))::integer)::smallint
            ORDER BY own.n, attnum)
     FROM own JOIN pg_attribute ON attrelid = own.id AND attnum > 0 AND NOT attisdropped
     WHERE (SELECT bool_and(columns = ARRAY(
@@ -3302,18 +3303,20 @@ DECLARE
 BEGIN
   PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.employees', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)"', 'public.pay_periods', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"']::text[]) FROM (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" WHERE false UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" WHERE false) locked LIMIT 0;
   IF current_setting('synchronous_standby_names') <> '' THEN
-    _ignored := "switchbackfn_employees".require_confirmed(_keys);
+    _ignored := "switchbackfn_employees".require_confirmed(ARRAY(SELECT DISTINCT unnest(_keys)));
   END IF;
   RETURN QUERY
-    SELECT n::integer, CASE WHEN stale THEN 'STALE' WHEN record IS NULL THEN 'NOT_FOUND' ELSE 'FOUND' END,
+    SELECT unnest(numbers)::integer, CASE WHEN stale THEN 'STALE' WHEN record IS NULL THEN 'NOT_FOUND' ELSE 'FOUND' END,
            epoch, coalesce(counter, 0), record, NULL::text[]
-    FROM (SELECT k.n, k.asked IS DISTINCT FROM _fences[(k.k1 / 1 & 15)::integer + 1] AS stale, -- The epoch of the version v, as clients see it. The scan is planned away. What stays is that the plan depends on the tables.
+    FROM (SELECT k.numbers, k.asked IS DISTINCT FROM _fences[(k.k1 / 1 & 15)::integer + 1] AS stale, -- The epoch of the version v, as clients see it. The scan is planned away. What stays is that the plan depends on the tables.
 greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)") THEN "switchbackfn_employees".least_epoch() END) AS epoch, v.counter, to_json(CASE WHEN (SELECT authority FROM "switchback_employees".fences WHERE slice = (k.k1 / 1 & 15)::integer) = 2 AND NOT "switchbackfn_employees".owes() AND NOT (SELECT "switchbackfn_employees".old_is_ahead()) THEN (SELECT ROW(q."id", q."name", q."pay_history")::"switchbackfn_employees".record FROM (
 SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (new)" WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees', 'public.pay_periods']::text[])
 ) q WHERE q."id" = k.k1) ELSE (SELECT ROW(q."id", q."name", q."pay_history")::"switchbackfn_employees".record FROM (
 SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (old)" WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])
 ) q WHERE q."id" = k.k1) END)::text AS record
-          FROM unnest(_keys, _epochs) WITH ORDINALITY k(k1, asked, n)
+          -- Each record once, as in tick.sql.
+          FROM (SELECT k1, asked, array_agg(n) AS numbers
+                FROM unnest(_keys, _epochs) WITH ORDINALITY k(k1, asked, n) GROUP BY k1, asked) k
           LEFT JOIN LATERAL (SELECT epoch, counter FROM "switchback_employees".versions t WHERE t."k1" = k.k1 OFFSET 0) v ON true
           OFFSET 0) found;
 
@@ -4756,14 +4759,18 @@ BEGIN
   -- The reads come first, so they show only what has been committed.
   IF cardinality(_epochs) > _writes THEN
     FOR _result IN
-      SELECT k.n + _writes, CASE WHEN (k.asked IS DISTINCT FROM _fences[(k.k1 / 1 & 15)::integer + 1]) THEN 'STALE' END, -- The epoch of the version v, as clients see it. The scan is planned away. What stays is that the plan depends on the tables.
-greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)") THEN "switchbackfn_employees".least_epoch() END), coalesce(v.counter, 0), to_json(CASE WHEN (SELECT authority FROM "switchback_employees".fences WHERE slice = (k.k1 / 1 & 15)::integer) = 2 AND NOT "switchbackfn_employees".owes() AND NOT (SELECT "switchbackfn_employees".old_is_ahead()) THEN (SELECT ROW(q."id", q."name", q."pay_history")::"switchbackfn_employees".record FROM (
+      SELECT unnest(numbers) + _writes, outcome, epoch, counter, record, NULL
+      FROM (SELECT k.numbers, CASE WHEN (k.asked IS DISTINCT FROM _fences[(k.k1 / 1 & 15)::integer + 1]) THEN 'STALE' END AS outcome, -- The epoch of the version v, as clients see it. The scan is planned away. What stays is that the plan depends on the tables.
+greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)") THEN "switchbackfn_employees".least_epoch() END) AS epoch, coalesce(v.counter, 0) AS counter,
+                   to_json(CASE WHEN (SELECT authority FROM "switchback_employees".fences WHERE slice = (k.k1 / 1 & 15)::integer) = 2 AND NOT "switchbackfn_employees".owes() AND NOT (SELECT "switchbackfn_employees".old_is_ahead()) THEN (SELECT ROW(q."id", q."name", q."pay_history")::"switchbackfn_employees".record FROM (
 SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (new)" WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees', 'public.pay_periods']::text[])
 ) q WHERE q."id" = k.k1) ELSE (SELECT ROW(q."id", q."name", q."pay_history")::"switchbackfn_employees".record FROM (
 SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (old)" WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])
-) q WHERE q."id" = k.k1) END)::text, NULL
-      FROM unnest(_all[_writes + 1:], _epochs[_writes + 1:]) WITH ORDINALITY k(k1, asked, n)
-      LEFT JOIN LATERAL (SELECT epoch, counter FROM "switchback_employees".versions t WHERE t."k1" = k.k1 OFFSET 0) v ON true
+) q WHERE q."id" = k.k1) END)::text AS record
+            FROM (SELECT k1, asked, array_agg(n) AS numbers
+                  FROM unnest(_all[_writes + 1:], _epochs[_writes + 1:]) WITH ORDINALITY k(k1, asked, n) GROUP BY k1, asked) k
+            LEFT JOIN LATERAL (SELECT epoch, counter FROM "switchback_employees".versions t WHERE t."k1" = k.k1 OFFSET 0) v ON true
+            OFFSET 0) found
     LOOP
       _result.outcome := coalesce(_result.outcome, CASE WHEN _result.record IS NULL THEN 'NOT_FOUND' ELSE 'FOUND' END);
       _allowed_bytes := _allowed_bytes - coalesce(octet_length(_result.record), 0);
@@ -4773,25 +4780,27 @@ SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, 
       RETURN NEXT _result;
     END LOOP;
     IF _has_standbys THEN
-      _ignored := "switchbackfn_employees".require_confirmed(_all[_writes + 1:]);
+      _ignored := "switchbackfn_employees".require_confirmed(ARRAY(SELECT DISTINCT unnest(_all[_writes + 1:])));
     END IF;
   END IF;
 
   -- In the order of their keys, so that two calls do not deadlock.
-  PERFORM FROM (SELECT * FROM unnest(_all[:_writes], _epochs[:_writes]) k(k1, asked) WHERE NOT (k.asked IS DISTINCT FROM _fences[(k.k1 / 1 & 15)::integer + 1]) ORDER BY k1) k,
+  PERFORM FROM (SELECT DISTINCT k1 FROM unnest(_all[:_writes], _epochs[:_writes]) k(k1, asked)
+                WHERE NOT (k.asked IS DISTINCT FROM _fences[(k.k1 / 1 & 15)::integer + 1]) ORDER BY k1) k,
     LATERAL (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[]) FOR NO KEY UPDATE) locked;
 
   LOOP
     k := NULL;
     _count := 0;
     FOR _found IN
-      SELECT k.n::integer, ROW(k."k1")::"switchbackfn_employees".key AS key, _fences[(k.k1 / 1 & 15)::integer + 1] AS fence, -- The epoch of the version v, as clients see it. The scan is planned away. What stays is that the plan depends on the tables.
+      SELECT unnest(numbers) AS n, key, fence, epoch, counter, present, shown
+      FROM (SELECT k.numbers, ROW(k."k1")::"switchbackfn_employees".key AS key, _fences[(k.k1 / 1 & 15)::integer + 1] AS fence, -- The epoch of the version v, as clients see it. The scan is planned away. What stays is that the plan depends on the tables.
 greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)") THEN "switchbackfn_employees".least_epoch() END) AS epoch, coalesce(v.counter, 0) AS counter,
-             (SELECT true FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])) IS NOT NULL AS present, true AS shown
-      FROM unnest(_all[:_writes]) WITH ORDINALITY k(k1, n)
-      LEFT JOIN LATERAL (SELECT epoch, counter FROM "switchback_employees".versions t WHERE t."k1" = k.k1 OFFSET 0) v ON true
-      WHERE _left IS NULL OR k.n = ANY (_left)
-      ORDER BY k."k1", k.n
+                   (SELECT true FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])) IS NOT NULL AS present, true AS shown
+            FROM (SELECT k1, array_agg(n::integer ORDER BY n) AS numbers FROM unnest(_all[:_writes]) WITH ORDINALITY k(k1, n)
+                  WHERE _left IS NULL OR n = ANY (_left) GROUP BY k1) k
+            LEFT JOIN LATERAL (SELECT epoch, counter FROM "switchback_employees".versions t WHERE t."k1" = k.k1 OFFSET 0) v ON true
+            ORDER BY k."k1" OFFSET 0) found
     LOOP
       IF _epochs[_found.n] IS DISTINCT FROM _found.fence THEN
         RETURN NEXT ROW(_found.n, 'STALE', 0::bigint, 0::bigint, NULL, NULL)::"switchbackfn_employees".result;
@@ -4831,7 +4840,7 @@ CASE WHEN NOT _shown AND _kind <> 'PUT' THEN 'NOT_FOUND'
         -- As in decide(). A state that is yet to be stored makes the commit wait anyway.
         IF _outcome = 'NOT_FOUND' AND NOT _is_unstored THEN
           PERFORM FROM "switchback_employees".versions t WHERE t."k1" = k.k1 FOR KEY SHARE;
-        ELSIF _outcome = 'PRECONDITION_FAILED' AND _has_standbys THEN
+        ELSIF _outcome = 'PRECONDITION_FAILED' AND NOT _is_unstored AND _has_standbys THEN
           _ignored := "switchbackfn_employees".require_confirmed(ARRAY[k]);
         END IF;
         RETURN NEXT ROW(_found.n, _outcome, 0::bigint, 0::bigint, NULL, NULL)::"switchbackfn_employees".result;

@@ -68,7 +68,8 @@ final class HotScenario implements Callable<Integer> {
         BenchReport report = setup.report("hot")
                 .put("writes_per_second", setup.rate)
                 .put("hot_writes_per_second", hotRate)
-                .put("commit_delay_us", commitDelayMicros).cost("hot_record_bytes", runs, Run::recordBytes);
+                .put("commit_delay_us", commitDelayMicros)
+                .cost("hot_record_bytes", runs, Run::recordBytes);
         for (String name : runs.getFirst().states().keySet()) {
             List<State> states =
                     runs.stream().map(run -> run.states().get(name)).toList();
@@ -101,7 +102,10 @@ final class HotScenario implements Callable<Integer> {
         cores.forEach((name, busy) -> states.put(name, new State(job.load().figures(name::equals), busy)));
         states.forEach((name, state) -> Bench.progress("  %-10s %s; %.0f us of CPU each; cores %s"
                 .formatted(name, state.figures().summary(), state.cpuMicros(), state.cores())));
-        return new Run(JobRun.of(job.load(), verified, _ -> true, violations), job.load().hottestRecordBytes(), states);
+        return new Run(
+                JobRun.of(job.load(), verified, _ -> true, violations),
+                job.load().hottestRecordBytes(),
+                states);
     }
 
     private void rest(String state, Rig rig, Job job, Map<String, Map<String, Double>> cores) {

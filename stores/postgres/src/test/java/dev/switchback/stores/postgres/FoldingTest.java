@@ -210,7 +210,8 @@ class FoldingTest {
                     rig.operation(Kind.PUT, List.of("1"), "{\"notes\": []}"),
                     rig.operation(Kind.PUT, List.of("1"), "{\"notes\": [1, 2]}"));
 
-            assertThat(rig.database.texts("SELECT notes FROM staff WHERE id = 1")).containsExactly("[1, 2]");
+            assertThat(rig.database.texts("SELECT notes FROM staff WHERE id = 1"))
+                    .containsExactly("[1, 2]");
         }
     }
 
@@ -233,8 +234,9 @@ class FoldingTest {
         String scans = """
                 SELECT sum(pg_stat_get_xact_numscans(id))
                 FROM unnest('{staff_pkey,slips_pkey,switchback_things.versions_pkey}'::regclass[]) id""";
-        String query = "SELECT count(*) FROM (SELECT max(epoch) AS epoch FROM switchback_things.fences) f, switchbackfn_things."
-                + call.replaceAll("\\bN\\b", String.valueOf(requests));
+        String query =
+                "SELECT count(*) FROM (SELECT max(epoch) AS epoch FROM switchback_things.fences) f, switchbackfn_things."
+                        + call.replaceAll("\\bN\\b", String.valueOf(requests));
         try (Session session = rig.datasetShard().server().foreground()) {
             session.begin("");
             // Planning looks into indexes too.

@@ -67,9 +67,13 @@ record FoldingCode(Blueprint blueprint, LayoutCode layouts) {
                                                                 + layouts.differingInOne(table, true) + ")"))
                                         .render(TEMPLATES + "require_no_more"))
                 .with("misfitsAreRefused", migration == null ? "false" : template.fill("${code}.misfits_refused(k)"))
-                .with("inOldLayout", new OneRecordCode(blueprint, layouts.form()).isOneRow()
- ? scopeOf(old.root()).with("guards", scopeOf(old.root()).render(TEMPLATES + "guard")).render(TEMPLATES + "in_one_row")
- : inLayout(template, old, old.tables()))
+                .with(
+                        "inOldLayout",
+                        new OneRecordCode(blueprint, layouts.form()).isOneRow()
+                                ? scopeOf(old.root())
+                                        .with("guards", scopeOf(old.root()).render(TEMPLATES + "guard"))
+                                        .render(TEMPLATES + "in_one_row")
+                                : inLayout(template, old, old.tables()))
                 .with(
                         "inNewLayout",
                         migration == null ? "NULL;" : inLayout(template, migration.next(), blueprint.newTables()))
@@ -109,9 +113,16 @@ record FoldingCode(Blueprint blueprint, LayoutCode layouts) {
 
     private SqlTemplate scopeOf(MappedTable table) {
         SqlTemplate scope = withColumns(table);
-        List<String> own = table.identity().subList(table.key().size(), table.identity().size());
+        List<String> own =
+                table.identity().subList(table.key().size(), table.identity().size());
         return scope.with("rowPasses", scope.render(TEMPLATES + "row_passes"))
-                .with("ownIdentity", own.isEmpty() ? "true" : "(" + Sql.list(own, name -> typed(table.table().column(name))) + ")");
+                .with(
+                        "ownIdentity",
+                        own.isEmpty()
+                                ? "true"
+                                : "("
+                                        + Sql.list(
+                                                own, name -> typed(table.table().column(name))) + ")");
     }
 
     private SqlTemplate withColumns(MappedTable table) {
