@@ -12,7 +12,7 @@ The collapse needs a queue that stands in the agents and fits in the router: `--
 | | |
 |---|---|
 | A late channel is kept until HTTP answers while it does not, or for 8 s | A starved agent is late on both. Leaving the channel sent every call by HTTP, at several times the cost, which kept it late. The 8 s are for both connections dying together. |
-| `shard_busy` keeps a request with its agent | Any 503 after 200 ms used to send it to the next. `Admission` turns it into `shard_silent`, which is passed over as before, if the shard has answered nothing for a second. |
+| `shard_busy` keeps a request with its agent | Any 503 after 200 ms used to send it to the next. If the shard has answered nothing for a second, `Admission` says so in the detail, and the agent is passed over as before. A code of its own for that made a lone write behind a row's lock look like an outage. |
 
 **`Gate` is as it was.** The trial shed any queue that stood at 150 ms, which refused requests in cold starts and at capacity. We meant to shed sooner a queue that grows, but the queue here does not grow: the clients run out of connections,
 and all that they send is served within about a second. An earlier limit would have failed requests that a slowdown of 3 s now only delays.

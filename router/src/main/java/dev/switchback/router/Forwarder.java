@@ -221,8 +221,9 @@ final class Forwarder {
                         || problem.code().equals(SettleRequest.BACKLOG)) {
                     ofOtherStore = problem;
                 }
-                if (!problem.code().equals(DataReply.SHARD_BUSY)
-                        && backoff.elapsed().compareTo(passOverAfter) >= 0) {
+                boolean onlyBusy = problem.code().equals(DataReply.SHARD_BUSY)
+                        && !problem.detail().endsWith(DataReply.NOTHING_SERVED);
+                if (!onlyBusy && backoff.elapsed().compareTo(passOverAfter) >= 0) {
                     passOverAfter = backoff.elapsed().plus(REFUSING_BEFORE_NEXT_AGENT);
                     agentsSkipped++;
                 }

@@ -97,6 +97,15 @@ class ForwardingTest extends RouterFixture {
     }
 
     @Test
+    void unlessItMayBeCutOffFromTheShard() throws IOException {
+        start(patient());
+        agent.usual = _ -> DataReply.failed(503, DataReply.SHARD_BUSY, "waited too long" + DataReply.NOTHING_SERVED);
+
+        assertThat(put(KEY).statusCode()).isEqualTo(201);
+        assertThat(spareAgent.requests).hasSize(1);
+    }
+
+    @Test
     void aWriteThatNobodyTakesIsSafeToRetry() throws IOException {
         start(limits(SHORT, LONG.dividedBy(2), LONG, LONG));
         agent.usual = _ -> NOT_NOW;

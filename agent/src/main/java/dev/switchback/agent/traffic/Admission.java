@@ -61,7 +61,7 @@ public final class Admission {
         if (!(reply instanceof DataReply.Failed(var problem)) || problem.status() < 500) {
             answeredNanos = System.nanoTime();
         } else if (problem.code().equals(DataReply.SHARD_BUSY) && System.nanoTime() - answeredNanos >= SILENCE_NANOS) {
-            return DataReply.failed(503, "shard_silent", problem.detail());
+            return DataReply.failed(503, DataReply.SHARD_BUSY, problem.detail() + DataReply.NOTHING_SERVED);
         }
         return reply;
     }

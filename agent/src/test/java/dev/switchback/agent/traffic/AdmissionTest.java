@@ -34,14 +34,14 @@ class AdmissionTest {
     }
 
     @Test
-    void onlyAShardThatHasLatelyAnsweredIsCalledBusy() {
+    void aBusyShardThatHasLatelyAnsweredNothingSaysSo() {
         DataReply busy = DataReply.failed(503, DataReply.SHARD_BUSY, "waited too long");
         Admission answering = agent.ofShard("people", 0);
         passOn(answering, DataReply.failed(404, "not_found", "no such record"));
 
         assertThat(passOn(answering, busy)).isEqualTo(busy);
         assertThat(passOn(agent.ofShard("people", 1), busy))
-                .isEqualTo(DataReply.failed(503, "shard_silent", "waited too long"));
+                .isEqualTo(DataReply.failed(503, DataReply.SHARD_BUSY, "waited too long" + DataReply.NOTHING_SERVED));
     }
 
     private static DataReply passOn(Admission shard, DataReply reply) {

@@ -23,8 +23,11 @@ public sealed interface DataReply {
     /** One record has too many writes waiting. It says nothing of its shard. */
     String RECORD_OVERLOADED = "record_overloaded";
 
-    /** The request waited too long, but its agent does reach the shard. Another would only contend with it for the same locks. */
+    /** The request waited too long. Another agent would only contend for the same locks, unless this one is cut off. */
     String SHARD_BUSY = "shard_busy";
+
+    /** Ends the detail of a {@link #SHARD_BUSY} from an agent that may be cut off from the shard. */
+    String NOTHING_SERVED = ", and nothing else has lately been served";
 
     /** One result for each operation, in order. */
     record Served(List<RecordResult> results) implements DataReply {}
