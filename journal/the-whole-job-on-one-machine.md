@@ -38,3 +38,5 @@ In the outage the shard had at most one statement running, and the agent's lanes
 Read from the code, the circle is this. A starved loop misses a ping of 300 ms, so the router doubts the channel and falls back on HTTP, which costs the loop more. Reads that time out are sent again. The router's `Gate` sheds only a queue that is being served, and here nearly nothing is served in time. It ended by itself both times.
 
 No fix was tried: the machine could not give a steady run to judge one by. The first things to try are a `Gate` that counts calls which time out, and keeping a doubted channel when HTTP is just as silent.
+
+[An index on many shards](an-index-on-many-shards.md) has the same job on 64.
