@@ -1,5 +1,6 @@
 package dev.switchback.agent.worker;
 
+import java.util.Collections;
 import dev.switchback.agent.throttle.Pace;
 import dev.switchback.agent.throttle.WriteLatency;
 import dev.switchback.agent.worker.ShardOrLink.Sighting;
@@ -43,6 +44,14 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
 
     /** The looks of more links than this, all at once, would take the processors from their step and from those who wait for it. */
     private static final int FEW_LINKS = 4;
+
+    /** While all is well, the looks of many links only count the records. So a move has about twelve a second, however many it has. */
+    private static final Duration DOZE_FOR_A_LINK = Duration.ofMillis(80);
+
+    private static final Duration LONGEST_DOZE = Duration.ofSeconds(5);
+
+    /** At rest, so that their backstops come about as often in all. */
+    private static final int DOZES_IN_A_BACKSTOP = 6;
 
     /** A step that takes longer is held up, and a look must tell of that. */
     private static final Duration FOR_A_STEP = Duration.ofMillis(1500);
@@ -282,6 +291,7 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
         DatasetOrders current = orders;
         Optional<ShardFacts> before = latest().map(Look::facts);
         boolean adoptionMayFollow = adopting && current.stage() == DatasetOrders.Stage.RELEASING;
+        loops.dozeFor(Duration.ZERO);
         Sighting seen = shard.look(current);
         Optional<Look> look = seen.look();
         if (look.isEmpty() && adoptionMayFollow) {
@@ -295,11 +305,25 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
             MirrorFacts mirrored = found.facts().mirror();
             worker.count(mirrored != null && mirrored.copied() ? found.verifiedRecords() : found.copiedRecords());
         });
+        Duration doze = hasManyLinks() && isAllWell(seen, current)
+                ? Collections.min(List.of(DOZE_FOR_A_LINK.multipliedBy(current.shards().size()), LONGEST_DOZE))
+                : Duration.ZERO;
+        loops.dozeFor(doze);
         worker.looked(!look.map(Look::facts).equals(before));
         return look.filter(found -> !shard.isBehind(seen, current) && leavesNothingToDo(found, current))
                 .map(found -> new Rest.Settled(
                         List.of(current.forOnly(index), found.facts()),
-                        current.migration() == null ? BACKSTOP : BACKSTOP_IN_A_MIGRATION));
+                        current.migration() == null ? BACKSTOP : Collections.max(List.of(BACKSTOP_IN_A_MIGRATION, doze.multipliedBy(DOZES_IN_A_BACKSTOP)))));
+    }
+
+    private boolean isAllWell(Sighting seen, DatasetOrders current) {
+        return seen.look()
+                        .filter(look -> look.facts().admitted() && isMirroring(look.facts()) && !look.outdated())
+                        .map(look -> look.facts().mirror())
+                        .filter(mirrored -> mirrored.faults().isEmpty())
+                        .isPresent()
+                && !shard.isBehind(seen, current)
+                && shard.trouble().isEmpty();
     }
 
     /** Writes may wait only because a step fails, and its error is then the one that names the cause. */

@@ -56,7 +56,7 @@ public final class Worker implements AutoCloseable {
 
     /** Stands in for the looks while they rest. To be called a few times a second. It does not wait. */
     public void tick() {
-        if (loops.isResting() && target.callsForLook()) {
+        if (loops.needsWaking() && target.callsForLook()) {
             loops.lookNow();
         }
     }

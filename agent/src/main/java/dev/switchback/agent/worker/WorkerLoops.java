@@ -1,5 +1,6 @@
 package dev.switchback.agent.worker;
 
+import java.util.Collections;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.orders.AgentReport;
 import dev.switchback.stores.api.Watch;
@@ -29,6 +30,7 @@ public final class WorkerLoops implements AutoCloseable {
     private final List<Trouble> troubles = new CopyOnWriteArrayList<>();
     private volatile long putOffUntilNanos = System.nanoTime();
     private volatile boolean isLookOwed;
+    private volatile Duration doze = Duration.ZERO;
 
     /** A trouble counts for as long as {@code orders} gives what it gave when that arose. */
     public WorkerLoops(String name, Supplier<Object> orders) {
@@ -89,7 +91,7 @@ public final class WorkerLoops implements AutoCloseable {
         if (isLookOwed) {
             return putOffFor();
         }
-        return blind().isPresent() ? AgentReport.INTERVAL : rest.pause();
+        return blind().isPresent() ? AgentReport.INTERVAL : Collections.max(List.of(rest.pause(), doze));
     }
 
     private Duration putOffFor() {
@@ -115,13 +117,23 @@ public final class WorkerLoops implements AutoCloseable {
         loops.start(name + " " + what, new Signal(), pause, () -> trouble.watch(orders.get(), task));
     }
 
+    /** From each look until the next that nobody asks for, at least. */
+    void dozeFor(Duration time) {
+        doze = time;
+    }
+
+    /** Whether the next look comes late unless somebody calls for it. */
+    boolean needsWaking() {
+        return isResting() || doze.isPositive();
+    }
+
     public boolean isResting() {
         return rest.isResting();
     }
 
     /** Looks at their usual pace come soon enough. Controllers ask again with each reply, so only the first since the last answer counts. */
     public void askForLook() {
-        if ((isResting() || rest.isSpacedOut()) && !askedForLook.getAndSet(true)) {
+        if ((needsWaking() || rest.isSpacedOut()) && !askedForLook.getAndSet(true)) {
             lookNow.raise();
         }
     }

@@ -62,6 +62,20 @@ class WorkerLoopsTest {
         }
     }
 
+    @Test
+    void oneThatDozesLooksWhenItIsAsked() throws InterruptedException {
+        try (WorkerLoops loops = new WorkerLoops("link", () -> "orders")) {
+            loops.dozeFor(Duration.ofHours(1));
+            mayEnd.release(2);
+            loops.startLooking(() -> look().filter(_ -> false), List::of, news);
+            begun.acquire();
+
+            loops.askForLook();
+
+            assertThat(news.await(0, Duration.ofHours(1))).isOne();
+        }
+    }
+
     private Optional<Rest.Settled> look() {
         begun.release();
         mayEnd.acquireUninterruptibly();
