@@ -54,11 +54,25 @@ A write that has waited a second now gives up its turn in the pool, for up to 64
 
 ## Looks during a step
 A trace of a handoff showed eight full looks at each old shard, of 25 ms of processor each: two for the gate, one for the new orders, one or two after the step, one for the watch's first answer, and two for the last `status`.
-The one for the new orders ran while the slices were closed. It is now put off until the step has ended, and a loop waits longer for a shared look before it acts on the old one again.
+The one for the new orders ran while the slices were closed. It is now put off until the step has ended, and a loop waits longer for a shared look before it acts on the old one again. That was not timed alone.
+
+## A reshard
+4 shards to 16 make 16 links or 64, by the rule, with the same servers and 100,000 records. With all of the above, 64 links still cost 3.7 times as much. A log of statements showed why: in 97 s one new server had 204 looks and one old shard 446,
+which were most of their work but for the throttle's probes. A server's links seldom ask at the same moment, so sharing saved little, and the looks starved the copy, which left time for more looks.
+
+While all is well those looks only count records. So a move now takes about twelve a second in all, and a gate, a failed call or new orders still bring one at once. The backstop at rest grew in step.
+
+| Four busy cores, one run each | 16 links | 64 links |
+|---|---|---|
+| Seconds of processor until verified, before; now | 80; 78 | 297; 154 |
+| Cores at rest, before; now | 0.49; 0.52 | 1.02; 0.72 |
+
+The price: during the copy of 64 links, `status` may count records 5 s late, and a restart that no routed call meets may go unseen as long. Putting the links' looks in step was not tried, since 64 old shards of one machine would then be looked at together.
 
 ## What stands in the way
 - **The waits at `start` are not yet under 150 ms.** They are spread over the whole of it, while the old servers keep 9 to 11 cores busy: about 3 s of processor for each shard, which makes its functions, plans them in cold sessions, and is looked at.
   The new server is nearly idle. With 64 agents the owner has served a 64th of the traffic until then, so its code is cold too, and the further agents take 4 more cores.
+- A reshard of 64 links still costs twice what one of 16 does. Each link has its own readmit, round and looks after them, and probes its old shard for the throttle: 9,000 times in that log.
 - An old shard's look is as dear as ever. Only the gate's looks need the environment and the obstacles to cutover.
 - Each link still has six loops on threads of their own, and polls its old shard's outbox 40 times a second. A move of 1,024 links to one server has not been tried.
 - To its worker a link is still one more kind of shard. `LinkWork` has been parted into the look, the duties that it calls for, and their doing, but a worker of its own would have repeated most of `ShardTarget`.

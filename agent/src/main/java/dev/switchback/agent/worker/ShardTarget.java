@@ -1,6 +1,5 @@
 package dev.switchback.agent.worker;
 
-import java.util.Collections;
 import dev.switchback.agent.throttle.Pace;
 import dev.switchback.agent.throttle.WriteLatency;
 import dev.switchback.agent.worker.ShardOrLink.Sighting;
@@ -21,6 +20,7 @@ import dev.switchback.stores.api.Sessions;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.api.Watch;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -306,14 +306,18 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
             worker.count(mirrored != null && mirrored.copied() ? found.verifiedRecords() : found.copiedRecords());
         });
         Duration doze = hasManyLinks() && isAllWell(seen, current)
-                ? Collections.min(List.of(DOZE_FOR_A_LINK.multipliedBy(current.shards().size()), LONGEST_DOZE))
+                ? Collections.min(
+                        List.of(DOZE_FOR_A_LINK.multipliedBy(current.shards().size()), LONGEST_DOZE))
                 : Duration.ZERO;
         loops.dozeFor(doze);
         worker.looked(!look.map(Look::facts).equals(before));
         return look.filter(found -> !shard.isBehind(seen, current) && leavesNothingToDo(found, current))
                 .map(found -> new Rest.Settled(
                         List.of(current.forOnly(index), found.facts()),
-                        current.migration() == null ? BACKSTOP : Collections.max(List.of(BACKSTOP_IN_A_MIGRATION, doze.multipliedBy(DOZES_IN_A_BACKSTOP)))));
+                        current.migration() == null
+                                ? BACKSTOP
+                                : Collections.max(
+                                        List.of(BACKSTOP_IN_A_MIGRATION, doze.multipliedBy(DOZES_IN_A_BACKSTOP)))));
     }
 
     private boolean isAllWell(Sighting seen, DatasetOrders current) {

@@ -1,10 +1,10 @@
 package dev.switchback.agent.worker;
 
-import java.util.Collections;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.orders.AgentReport;
 import dev.switchback.stores.api.Watch;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
