@@ -49,6 +49,6 @@ Whatever has such a name and no placeholder is dropped, which is all the recover
 With the limit of 5,000 taken out, 270 store tests of amendments, swaps and rollbacks passed with every such index held back.
 
 ## Costs
-- A backup that began before the build delays `verified` until it ends. `status` does not say so.
+- A backup that began before the build delays `verified` until it ends. At first `status` did not name it, and `rollback --all` waited for our own build, and so for the backup. A test by hand found both. Now the cutover's gate names what a build has waited 2 s for, and a removal cancels the build.
 - A build is not paced. A pause takes effect between two indexes.
 - PostgreSQL builds a partial index again when its column's type changes. So an `amend` that widens an indexed `varchar` during the copy scans the new table under its lock.

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
@@ -161,6 +162,28 @@ class LateIndexesTest {
 
         rig.discard();
 
+        assertThat(rig.database.schema()).isEqualTo(before);
+    }
+
+    @Test
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aBuildNamesTheReportThatItWaitsForAndARollbackWaitsForNeither() throws Exception {
+        List<String> before = rig.database.schema();
+        rig.expand(split(BY_GROSS));
+        try (Connection report = rig.database.connectOwner()) {
+            Database.execute(report, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT");
+            CompletableFuture<Rig> copying = CompletableFuture.supplyAsync(rig::copy, Thread::startVirtualThread);
+            String named = "waits for the transactions of pid "
+                    + report.unwrap(PGConnection.class).getBackendPID() + " ";
+            while (!rig.look().facts().mirror().cutoverBlockers().toString().contains(named)) {
+                assertThat(copying).isNotDone();
+                Thread.sleep(100);
+            }
+
+            rig.discard();
+
+            assertThatThrownBy(copying::join).hasCauseInstanceOf(StoreException.class);
+        }
         assertThat(rig.database.schema()).isEqualTo(before);
     }
 

@@ -321,6 +321,9 @@ public final class Installer {
                 List.of(), LockMode.WRITERS, session -> session.begin("").commit(ending.dropBallast()));
         // The way back comes first, and must not wait for whatever holds up the removal.
         fences.raise(before, "");
+        if (!expansion.swapped()) {
+            new LateIndexes(datasetShard, expansion).cancel();
+        }
         if (!(isOfThisMigration(before) && ending.canSwapBack(expansion) && followFences(before))) {
             ending.removeExpansion(before, expansion, old, "");
         }

@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres.shard;
 
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Json;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.catalog.DeferredDrops;
@@ -98,6 +99,30 @@ record LateIndexes(DatasetShard datasetShard, Expansion expansion) {
                             return "";
                         })
                         && areBuilt());
+    }
+
+    /** The transactions that have been holding up a build for a while. */
+    List<Blocker> inTheWay(Session session) {
+        List<String> awaited = session.texts(withBuilders().render("shard/late_indexes#awaited"), (Object)
+                expansion.newTables().toArray(String[]::new));
+        return awaited.isEmpty()
+                ? List.of()
+                : List.of(Blocker.of(
+                        "held_up",
+                        "building an index waits for the transactions of " + String.join(", ", awaited),
+                        "let them end"));
+    }
+
+    /** For the tables' removal. A build holds a lock on its table, and may be waiting for a transaction that lasts hours. */
+    void cancel() {
+        try (Session session = datasetShard.server().brief()) {
+            session.texts(withBuilders().fill("SELECT pg_cancel_backend(pid) FROM (${builders}) b"), (Object)
+                    expansion.newTables().toArray(String[]::new));
+        }
+    }
+
+    private static SqlTemplate withBuilders() {
+        return new SqlTemplate().with("builders", render("builders"));
     }
 
     private static void build(Session session, Unfinished index) {

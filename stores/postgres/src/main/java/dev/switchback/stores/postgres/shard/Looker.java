@@ -192,6 +192,12 @@ public record Looker(DatasetShard datasetShard) {
 
     private List<Blocker> cutoverBlockers(Session session, Seen seen) {
         Expansion expansion = seen.installed().expansion();
+        if (expansion != null && seen.installed().attached() && !seen.built()) {
+            List<Blocker> awaited = new LateIndexes(datasetShard, expansion).inTheWay(session);
+            if (!awaited.isEmpty()) {
+                return awaited;
+            }
+        }
         if (expansion == null || expansion.handover() == null || expansion.swapped() || seen.verifiedRound() == 0) {
             return List.of();
         }

@@ -46,3 +46,16 @@ SELECT format('%s.%I', schema, name), format('%s.switchback_late_%s', schema, ta
          || regexp_replace(substr(definition, length(format('CREATE INDEX %I', name)) + 1), ' WHERE [(]+' || quote_literal(${mark}) || '.*$', ''),
        format('ALTER INDEX %1$s.%2$I RENAME TO switchback_placeholder_%3$s; ALTER INDEX %1$s.switchback_late_%3$s RENAME TO %2$I;', schema, name, tag)
 FROM due
+
+-- name: builders
+-- Our sessions that are building or dropping an index of these tables.
+SELECT DISTINCT pid FROM pg_locks l JOIN pg_stat_activity a USING (pid)
+WHERE l.database = a.datid AND a.datname = current_database() AND l.granted AND l.mode = 'ShareUpdateExclusiveLock'
+  AND coalesce(pg_partition_root(l.relation), l.relation) IN (SELECT to_regclass(name) FROM unnest(?::text[]) name)
+  AND (a.usename, a.application_name) = (session_user, 'switchback') AND a.query ~ '^(CREATE|DROP|REINDEX) INDEX CONCURRENTLY'
+
+-- name: awaited
+-- Every build waits a moment for the transactions under way.
+SELECT DISTINCT 'pid ' || a.pid || coalesce(' (' || nullif(concat_ws(', ', a.usename, nullif(a.application_name, '')), '') || ')', '')
+FROM (${builders}) b JOIN pg_locks l USING (pid), unnest(pg_blocking_pids(b.pid)) blocker JOIN pg_stat_activity a ON a.pid = blocker
+WHERE NOT l.granted AND l.waitstart < clock_timestamp() - interval '2 s' ORDER BY 1
