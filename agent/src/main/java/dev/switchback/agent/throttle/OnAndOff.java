@@ -16,6 +16,9 @@ final class OnAndOff {
     /** A lone slow write comes now and then even where the target is held. */
     private static final int WRITES_OF_A_SLOW_REST = 2;
 
+    /** Among so few, as each of many links has, one is no such chance. */
+    private static final int FEW_WRITES = 5;
+
     private record Pair(Writes working, Writes resting) {}
 
     private final Deque<Pair> pairs = new ArrayDeque<>();
@@ -35,7 +38,8 @@ final class OnAndOff {
     /** Whether slow writes come at rest as they do beside the work. */
     boolean clearsTheWork(double slowMillis) {
         long slowRests = pairs.stream()
-                .filter(pair -> pair.resting().over(slowMillis) >= WRITES_OF_A_SLOW_REST)
+                .map(Pair::resting)
+                .filter(rest -> rest.over(slowMillis) >= (rest.count() <= FEW_WRITES ? 1 : WRITES_OF_A_SLOW_REST))
                 .count();
         return slowRests >= FEWEST_SLOW_RESTS && !blamesTheWork(slowMillis);
     }
