@@ -503,3 +503,4 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 - [Wide prepared statements filled the router](wide-statements-filled-the-router.md)
 - [Ordinary changes in the window barred the rollback of a swapped name](window-changes-barred-a-rollback.md)
 - [A client could get another's reply](replies-crossed-on-a-channel.md)
+- [The port's sessions missed a new synchronous standby](sessions-missed-a-new-standby.md)

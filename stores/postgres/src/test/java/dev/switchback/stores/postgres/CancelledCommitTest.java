@@ -387,6 +387,26 @@ class CancelledCommitTest {
         return parcel;
     }
 
+    @Test
+    void aSessionOfThePortEntersAgainWhenStandbysAreNamedOrNoLongerAre() throws Throwable {
+        OwnServers.run(() -> {
+            try (Rig rig = new Rig(ITEMS + COMMITS_AT_ONCE, TABLES).adopt();
+                    PortSession port = new PortSession(rig.database, "main")) {
+                port.enter();
+                for (boolean named : List.of(true, false, true, false)) {
+                    waitForStandby(rig.database, named);
+                    rig.look();
+
+                    GateTest.assertFails(port::begin, "3F000");
+                    port.run("ROLLBACK");
+                    assertThat(port.enter().get("checks_every_commit").asBoolean()).isEqualTo(named);
+                    rig.look();
+                    port.begin().run("ROLLBACK");
+                }
+            }
+        });
+    }
+
     private static void waitForStandby(Database database, boolean waits) throws Exception {
         String name = waits ? "absent" : "";
         database.alterAsSuperuser("ALTER SYSTEM SET synchronous_standby_names = '" + name + "'");

@@ -37,6 +37,7 @@ public record LookStart(long number, Present present, OwnZone zone) {
             boolean deferredDrops,
             boolean spent,
             boolean cascadeStop,
+            boolean gateIsBehind,
             boolean restored,
             boolean overhauled,
             OwnZone zone) {}
@@ -77,6 +78,9 @@ public record LookStart(long number, Present present, OwnZone zone) {
         if (due.cascadeStop()) {
             PinnedViews.mendCascadeStop(session, names);
         }
+        if (due.gateIsBehind()) {
+            session.execute(template.fill("SELECT ${code}.follow_standbys()"));
+        }
         if (due.partitions()) {
             Partitions.follow(session, names);
         }
@@ -92,6 +96,7 @@ public record LookStart(long number, Present present, OwnZone zone) {
                 || due.deferredDrops()
                 || due.spent()
                 || due.cascadeStop()
+                || due.gateIsBehind()
                 || (due.partitions() && Partitions.areBehind(session, names))
                 || new Skips(names).areAhead(session);
     }
@@ -106,6 +111,7 @@ public record LookStart(long number, Present present, OwnZone zone) {
                         "overhauled",
                         noticesRestores ? names.template().render("codegen/drift/least_epoch#due") : "false")
                 .with("cascadeStop", PinnedViews.cascadeStopIsLost(names))
+                .with("gateIsBehind", names.template().render("codegen/capture/gate#is_behind_standbys"))
                 .with("spent", new SpentCode(names).due())
                 .with("shelf", DeferredDrops.due());
         return session.records(template.render("shard/looks#due"), Due.class).getFirst();

@@ -11,8 +11,14 @@
 SELECT quote_ident(nspname) AS gate FROM pg_namespace
 WHERE nspname > ${gatePrefix} AND nspname < ${gatePrefix} || 'g' AND substr(nspname, length(${gatePrefix}) + 1) ~ '^[0-9a-f]{7}$'
 
+-- name: is_behind_standbys
+to_regproc(${codeName} || '.follow_standbys') IS NOT NULL
+AND EXISTS (SELECT FROM (${gates}) g WHERE (gate ~ '[89a-f][0-9a-f]{6}"?$') <> (current_setting('synchronous_standby_names') <> ''))
+
 -- name: functions
-CREATE FUNCTION ${code}.new_gate_name() RETURNS text RETURN quote_ident(${gatePrefix} || left(gen_random_uuid()::text, 7));
+-- The first digit says whether the server had synchronous standbys, so that a look can tell when that has changed.
+CREATE FUNCTION ${code}.new_gate_name() RETURNS text
+RETURN quote_ident(${gatePrefix} || CASE current_setting('synchronous_standby_names') WHEN '' THEN '0' ELSE '8' END || left(gen_random_uuid()::text, 6));
 
 -- The right to insert is what lets a role lock it in ROW EXCLUSIVE mode. It has no rows, and can take none.
 DO $switchback$ BEGIN
@@ -59,6 +65,14 @@ EXCEPTION WHEN OTHERS THEN
   IF SQLSTATE = '55P03' OR ${eventTriggers} IS NULL THEN
     RAISE;
   END IF;
+END $switchback$;
+
+-- A session learns only as it enters whether its lone reads must wait for standbys. The turn itself need not, and they may be away.
+CREATE FUNCTION ${code}.follow_standbys() RETURNS void LANGUAGE plpgsql SET lock_timeout = '200ms' AS $switchback$
+BEGIN
+  PERFORM set_config('synchronous_commit', 'local', true), ${code}.turn_gate(true);
+EXCEPTION WHEN lock_not_available THEN
+  NULL;
 END $switchback$;
 
 -- The other datasets that have been in a move here. Any role could make such a schema, so only our own role's count.
