@@ -251,7 +251,7 @@ END $$;
 
 CREATE FUNCTION switchback_leave_requests.is_at_home(token text) RETURNS boolean
     LANGUAGE sql STABLE
-    AS $$SELECT '"switchback_leave_requests".boot'::pg_catalog.regclass::pg_catalog.oid OPERATOR(pg_catalog.=) 17192::pg_catalog.oid AND token OPERATOR(pg_catalog.<>) '' AND pg_catalog.starts_with(pg_catalog.pg_relation_filepath("switchback_leave_requests".if_watched('"switchback_leave_requests".fences', 'xxx')), 'base/13573/') IS TRUE$$;
+    AS $$SELECT '"switchback_leave_requests".boot'::pg_catalog.regclass::pg_catalog.oid OPERATOR(pg_catalog.=) 17193::pg_catalog.oid AND token OPERATOR(pg_catalog.<>) '' AND pg_catalog.starts_with(pg_catalog.pg_relation_filepath("switchback_leave_requests".if_watched('"switchback_leave_requests".fences', 'xxx')), 'base/13573/') IS TRUE$$;
 
 CREATE FUNCTION switchback_leave_requests.is_watched_now(_fences regclass, _armed_by text) RETURNS boolean
     LANGUAGE plpgsql
@@ -2325,6 +2325,16 @@ EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_v
   RETURN CASE WHEN _bytes < 0 THEN _n END;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.follow_standbys() RETURNS void
+    LANGUAGE plpgsql
+    SET lock_timeout TO '200ms'
+    AS $$
+BEGIN
+  PERFORM set_config('synchronous_commit', 'local', true), "switchbackfn_leave_requests".turn_gate(true);
+EXCEPTION WHEN lock_not_available THEN
+  NULL;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.forget_added(_keys switchbackfn_leave_requests.key[]) RETURNS void
     LANGUAGE plpgsql
     AS $$
@@ -2957,7 +2967,7 @@ $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.held_loads() RETURNS text[]
     LANGUAGE sql STABLE
-    AS $$SELECT CASE WHEN pg_catalog.pg_backend_pid() IS NOT NULL THEN "switchbackfn_leave_requests".held_loads_when_planned() ELSE ARRAY[pg_catalog.cardinality(ARRAY[pg_catalog.pg_backend_pid()::pg_catalog.regclass, '17146'::pg_catalog.regclass])::pg_catalog.text] END$$;
+    AS $$SELECT CASE WHEN pg_catalog.pg_backend_pid() IS NOT NULL THEN "switchbackfn_leave_requests".held_loads_when_planned() ELSE ARRAY[pg_catalog.cardinality(ARRAY[pg_catalog.pg_backend_pid()::pg_catalog.regclass, '17147'::pg_catalog.regclass])::pg_catalog.text] END$$;
 
 CREATE FUNCTION switchbackfn_leave_requests.held_loads_now() RETURNS text[]
     LANGUAGE plpgsql
@@ -5064,7 +5074,7 @@ END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.new_gate_name() RETURNS text
     LANGUAGE sql
-    RETURN quote_ident(('switchbackgate_leave_requests_'::text || "left"((gen_random_uuid())::text, 7)));
+    RETURN quote_ident((('switchbackgate_leave_requests_'::text || CASE current_setting('synchronous_standby_names'::text) WHEN ''::text THEN '0'::text ELSE '8'::text END) || "left"((gen_random_uuid())::text, 6)));
 
 CREATE FUNCTION switchbackfn_leave_requests.next_batch(_batches refcursor) RETURNS switchbackfn_leave_requests.key[]
     LANGUAGE plpgsql STRICT

@@ -1127,6 +1127,16 @@ BEGIN
   RETURN "switchbackfn_employees".folding_rules_now();
 END $$;
 
+CREATE FUNCTION switchbackfn_employees.follow_standbys() RETURNS void
+    LANGUAGE plpgsql
+    SET lock_timeout TO '200ms'
+    AS $$
+BEGIN
+  PERFORM set_config('synchronous_commit', 'local', true), "switchbackfn_employees".turn_gate(true);
+EXCEPTION WHEN lock_not_available THEN
+  NULL;
+END $$;
+
 CREATE FUNCTION switchbackfn_employees.forward_postponed() RETURNS void
     LANGUAGE plpgsql
     AS $$
@@ -2669,7 +2679,7 @@ END $$;
 
 CREATE FUNCTION switchbackfn_employees.new_gate_name() RETURNS text
     LANGUAGE sql
-    RETURN quote_ident(('switchbackgate_employees_'::text || "left"((gen_random_uuid())::text, 7)));
+    RETURN quote_ident((('switchbackgate_employees_'::text || CASE current_setting('synchronous_standby_names'::text) WHEN ''::text THEN '0'::text ELSE '8'::text END) || "left"((gen_random_uuid())::text, 6)));
 
 CREATE FUNCTION switchbackfn_employees.new_layout_written(_keys switchbackfn_employees.key[], _claim boolean DEFAULT true, _mirror boolean DEFAULT true) RETURNS void
     LANGUAGE plpgsql

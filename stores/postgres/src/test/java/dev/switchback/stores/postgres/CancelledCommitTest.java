@@ -399,7 +399,8 @@ class CancelledCommitTest {
 
                     GateTest.assertFails(port::begin, "3F000");
                     port.run("ROLLBACK");
-                    assertThat(port.enter().get("checks_every_commit").asBoolean()).isEqualTo(named);
+                    assertThat(port.enter().get("checks_every_commit").asBoolean())
+                            .isEqualTo(named);
                     rig.look();
                     port.begin().run("ROLLBACK");
                 }
