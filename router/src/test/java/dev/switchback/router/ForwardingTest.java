@@ -212,12 +212,12 @@ class ForwardingTest extends RouterFixture {
     @Test
     void aConnectionThatHasFallenSilentIsClosedByReadsToo() throws IOException {
         start(limits(LONG, SHORT, SHORT.multipliedBy(5), LONG));
+        spareAgent.close();
         CompletableFuture<HttpServerRequest> held = agent.willHold();
         CompletableFuture<HttpResponse<String>> first = sendAsync("GET", KEY, new byte[0]);
         CompletableFuture<Void> closed = new CompletableFuture<>();
         held.join().connection().closeHandler(closed::complete);
         agent.hung = true;
-        spareAgent.close();
 
         assertThat(closed).succeedsWithin(LONG.dividedBy(2));
         agent.hung = false;
@@ -227,11 +227,12 @@ class ForwardingTest extends RouterFixture {
     @Test
     void butNotWhileAWriteOnItMayYetBeAnswered() throws IOException {
         start(limits(LONG, SHORT, SHORT.multipliedBy(5), LONG));
+        // First, or a connection that is slow to open would send the write there, and nothing would be held.
+        spareAgent.close();
         CompletableFuture<HttpServerRequest> held = agent.willHold();
         CompletableFuture<HttpResponse<String>> write = putAsync(KEY);
         held.join();
         agent.hung = true;
-        spareAgent.close();
         var _ = sendAsync("GET", KEY, new byte[0]);
         await(() -> metric("switchback_router_retries_total") >= 3);
 
