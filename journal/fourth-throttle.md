@@ -45,6 +45,21 @@ Earlier models of noise had never shown the real slowdown. A median that drifts 
 
 The changes were not timed one by one.
 
+## On 32 cores
+`split` to verified, alternately, with the indexes built after the copy and no check of the history. "Wait" is how long the cores waited for the host, in seconds. **The third throttle's runs had the busier hosts,** so the gain is smaller than it looks.
+
+| Throttle | Wait | Seconds | p99; worst shard | Slow writes: at expand; later |
+|---|---|---|---|---|
+| Third | 23 | 23.5 | 22.1; 23.3 | 767; 328 |
+| Fourth | 5 | 10.0 | 18.9; 20.6 | 253; 137 |
+| Third | 95 | 20.7 | 45.8; 47.6 | 328; 15,104 |
+| Fourth | 12 | 12.7 | 17.5; 18.3: held | 283; 139 |
+
+The level stayed at 7 to 9 streams an agent, and about 20 writes were slow between the steps. **The aim of 8.5 s, held, is missed.** The first chunk comes at 1.9 s, the level takes a second to rise, and expand and the builds
+make 370 to 400 slow writes, where a run of 8.5 s may have 340. `peak`, a move and a rebuild were not timed with this throttle.
+
+The third throttle also starved an extraction of 64 links with four writes a second each. No rest there could have the two slow writes that showed noise, so among five writes or fewer one now does. That is reasoning, and was not run.
+
 ## What failed
 - **A floor alone.** With under a core to spare, one stream built a queue that outlasted the rests and excused itself: a p99 of 1.4 s, and no end in 300 s. The long rest and the yielding ended that. The third throttle had the same trap, and fell into it less often.
 - **A floor for the whole agent that stayed as shards finished.** The last shard then had five streams.
@@ -55,4 +70,6 @@ The changes were not timed one by one.
 ## What stands in the way
 - On 64 shards of one machine, expand alone lifts the median write from 3 ms to between 13 and 20, at the slowest pace of the copy. No throttle of chunks can hold that run.
 - A build is one statement and takes no turn, so at a copy's end it comes on top of the streams.
+- An agent holds about 675 MB in `split` and 770 in `peak`, since ZGC's heap of 512 is touched at the start. With `-Xms224m -XX:SoftMaxHeapSize=224m` it held 384 and 587, in one run each. That was not taken:
+  it still misses 512, its cost in processor time is not known, and three migrations at once on 64 shards fill the whole heap.
 - There are more constants than before.
