@@ -13,7 +13,7 @@ grew with the square of the sessions, and the longer it took the more were in fl
 | Reading 64 slots | | 54 |
 | What replaces the look: on a server of one link; of several | 160; 528 | Not run; 576 |
 
-**A wrong guess.** We had blamed the slots' locks, and thought of keeping them in fewer sequences. They are cheap until somebody lists them.
+The slots' locks are cheap in that test, where nobody else asks for them meanwhile.
 
 ## What the look told
 Whether the transaction wrote anything that a roll forward would lose, and so must be prepared. And whether it locked more than it wrote, which decides who may pass it if it is lost.
@@ -34,6 +34,8 @@ The port reads every token already, and tells whether its session has ever sent 
 The store then rules out a foreign key on a written table, and any function, view or policy that may lock. An agent's groups lock their records first, so they never were apart, and need no proof.
 
 ## What it costs, and what is left
+- **It did not end the collapse.** In the same cutover at 1,000 writes a second, logged seals took 12 ms on average in one run and 30 in another, on a busy host, against 42. A look for orphans, which reads only the slots, still took 9 ms.
+  On separate machines 14 sessions waited for `LockManager`, and 17 for an advisory lock, probably the journal's counter, which every seal takes. So each commit's reading of every slot is the next suspect, and that counter the one after.
 - An idle server pays up to 0.4 ms more for a commit, most of it to pass over our own functions and relations in the catalog.
 - On a server of several links, an application with foreign keys between its moved tables, or whose sessions use `FOR UPDATE`, still takes the look at each such commit, and can still collapse in this way.
   An insert under a foreign key is nearly never apart, and could be called so unasked.

@@ -40,7 +40,7 @@ A JVM's first landing took 28 ms to build its codecs, in the router and again in
 1. During a rollback's preparation the warming held the old shard's sessions. Our first mend held the warm ones only until the pool had lent a cold one, which meant for a whole login: 300 ms when 64 shards log in at once.
    Requests waited 620 to 860 ms *before* anything was closed. Now an old store warms only the sessions that it has, which the landings have sized.
 2. The first landing of a session and of a process are cold, as above.
-3. Under load they did not wait for landings at all, but for the new server's lock table: see [a seal without pg_locks](a-seal-without-pg-locks.md).
+3. Under load most of their time went inside the new server, and not into landings: see [a seal without pg_locks](a-seal-without-pg-locks.md).
 
 ## Figures
 `bin/bench links` on 32 quiet cores, with statements of over 1 ms logged, **one run**. It has [one owner](one-owner-for-a-server.md) and the joint steps, and our first mend of the warming. No request failed.
@@ -53,7 +53,21 @@ A JVM's first landing took 28 ms to build its codecs, in the router and again in
 
 Contract's hold lasted 265 ms, of which the step for all 64 links took 13. Its command then spent 13 s clearing the old shards one after the other, so that now goes eight at a time.
 
+With everything above, on `293fa6ec` and with the same tracing, two runs each. In the first the host took processors away for long stretches. **The targets for waits, and for 1,000 writes a second, are missed.**
+
+| 64 links | 100 writes a second | 1,000 |
+|---|---|---|
+| Longest wait, ms: cutover; rollback; contract | 636, 944; 240, 196; 328, 184 | By the port, 75 s and 12 s. Routed, 21 s and 3.1 s. |
+| The slowest handoff's command; contract's, s | 4.4, 4.5; 4.7, 4.5 | 26, 6.1; 5.4, 7.0 |
+| Failed requests | 0, 0 | 6,583, 0 |
+
+The port's figure at 1,000 is mostly the backlog of the one session that has the hottest key.
+
 ## What stands in the way
+- The links are closed for 20 ms in a rollback and 50 to 170 in a cutover, at the median. The first cutover's worst waits come after that: the slowest sessions take 320 to 490 ms to find the new store, and a first landing 190 to 490.
+  The servers' statements account for little of it, so the routers and the one agent are next to be profiled.
+- A rollback's and a contract's worst waits come as the 64 links prepare at once, before anything is closed or held.
+- In a rollback each link asks the new server for its advisory locks and its loads by itself.
 - A session that leaves a server asks it which routines it may have run. That query is planned each time, for about 20 ms, and in a rollback all sessions ask one server.
 - Contract's hold lasts until the slowest old shard has renamed its tables. On one machine they share its processors.
 - A reshard that makes a store wider has an agent for each old shard, so each new server's gate is still taken once by each of those.
