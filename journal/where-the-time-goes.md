@@ -189,3 +189,110 @@ At `e1307b0d` with the joint handoff (`774d4cec`), and the old throttle. **The e
 - **The leave server's sessions fell from 1,700 to 35,** and to 290 with the port's. Nothing failed in its `start`. But one agent now throttled 64 links with four writes a second each, and took a p99 of 5 ms for a queue.
 - **After cutover that server could not carry 250 writes a second.** It was 90% busy, with 4.7 cores in PostgreSQL and 1.8 in its agent, and 50 to 85 sealed transactions waited for their landings.
 - The agent took 2.6 cores before cutover. A quarter of its samples were in the links' looks, and a fifth in its reports.
+
+## Run 3: with the fourth throttle, and one lookup of a record for each call
+At `293fa6ec`, with the product's defaults throughout. These hosts were busier: they took half of two shards' processors, and a quarter of the leave server's.
+
+Offline, the split took the median shard 15.0 s, and the slowest 26.1 s.
+
+#### split-pay-history
+
+| Seconds from the command | Half of the shards | 90% | The last | It returned | Write p50, ms | p99 | Longest | Failed |
+|---|---|---|---|---|---|---|---|---|
+| Before `start` |  |  |  |  | 13 | 155 | 2,764 | 0 |
+| start: expanded | 6.7 | 8.0 | 10.9 |  |  |  |  |  |
+| start: copied | 55.8 | 85.6 | 224.2 |  |  |  |  |  |
+| start: verified | 57.0 | 89.9 | 227.1 | 227.4 | 16 | 241 | 8,086 | 1,272 |
+| cutover | 2.6 | 2.6 | 2.6 | 3.2 | 18 | 266 | 816 | 0 |
+| rollback | 1.8 | 1.8 | 1.8 | 2.4 | 17 | 163 | 900 | 0 |
+| second cutover | 1.8 | 1.8 | 1.8 | 2.2 | 16 | 116 | 323 | 0 |
+| verify |  |  |  | 91.8 | 16 | 308 | 4,288 | 0 |
+| approve |  |  |  | 3.3 | 16 | 78 | 171 | 0 |
+| contract |  |  |  | 4.1 | 16 | 219 | 777 | 0 |
+
+| Until 90% were verified | Computing | in PostgreSQL | in Java | On disk | Taken by the host | Idle | A task queued | MB/s sent |
+|---|---|---|---|---|---|---|---|---|
+| 64 × shard | 52% | 35% | 9% | 3% | 9% | 37% | 31% | 2.1 |
+| 1 × leave | 53% | 24% | 25% | 1% | 23% | 23% | 57% | 9.9 |
+| 20 × routers | 49% | 0% | 39% | 0% | 12% | 39% | 24% | 9.8 |
+| 5 × controller | 22% | 0% | 14% | 1% | 12% | 66% | 9% | 2.3 |
+| 8 × load | 28% | 0% | 17% | 0% | 8% | 65% | 8% | 9.5 |
+
+- The shards' time, by their status: 38% verified, 37% backfill, 21% backfill: writes are queueing; pN N ms, 2% verify, 2% verify: writes are queueing; pN N ms.
+- A shard server's sessions, on average: 32.34 idle, 1.57 running, 0.38 IO:WALSync, 0.25 LWLock:WALWrite, 0.16 in transaction.
+- A leave server's sessions, on average: 41.99 idle, 5.74 in transaction, 2.73 running, 2.28 LWLock:LockManager, 1.08 LWLock:WALWrite.
+
+| Shard | Verified, s | Writes a second | Write p99, ms | Computing | Taken by the host | Its time |
+|---|---|---|---|---|---|---|
+| 54 | 227.1 | 483 | 3,200 | 39% | 48% | 60% backfill: writes are queueing; pN N ms, 36% backfill, 2% verify, 1% expand, 1% verify: writes are queueing; pN N ms |
+| 46 | 224.2 | 342 | 777 | 39% | 50% | 52% backfill, 47% backfill: writes are queueing; pN N ms, 1% expand, 1% verified |
+| 14 | 108.3 | 314 | 253 | 55% | 28% | 67% backfill, 28% backfill: writes are queueing; pN N ms, 3% expand: held_up, 1% expand, 1% verified |
+| 8 | 106.2 | 1518 | 1,539 | 66% | 7% | 49% backfill: writes are queueing; pN N ms, 32% backfill, 11% verify: writes are queueing; pN N ms, 4% backfill: too many writes have lately taken over N ms, 4% verify |
+| 41 | 104.4 | 361 | 208 | 55% | 23% | 56% backfill, 41% backfill: writes are queueing; pN N ms, 1% verify: writes are queueing; pN N ms, 1% verified |
+| 60, the median | 57.0 | 562 | 128 | 64% | 3% | 56% backfill, 33% backfill: writes are queueing; pN N ms, 3% expand, 3% verify: writes are queueing; pN N ms, 3% verified |
+
+#### extract-leave
+
+| Seconds from the command | Half of the shards | 90% | The last | It returned | Write p50, ms | p99 | Longest | Failed |
+|---|---|---|---|---|---|---|---|---|
+| Before `start` |  |  |  |  | 18 | 110 | 412 | 0 |
+| start: expanded | 21.8 | 31.9 | 40.3 |  |  |  |  |  |
+| start: copied | 73.7 | 73.7 | 73.7 |  |  |  |  |  |
+| start: verified | 73.7 | 73.7 | 76.3 | 76.4 | 208 | 8,490 | 11,946 | 242 |
+| cutover | 7.6 | 7.6 | 13.1 | 12.5 | 3,200 | Failed | 11,377 | 233 |
+| rollback | 13.2 | 13.2 | 15.7 | 15.8 | 6,335 | Failed | 13,171 | 150 |
+| second cutover | 6.9 | 6.9 | 6.9 | 9.7 | 356 | 2,902 | 5,746 | 0 |
+| verify |  |  |  | 35.4 | 180 | 2,166 | 4,084 | 13 |
+| approve |  |  |  | 3.0 | 2,388 | Failed | 6,034 | 203 |
+| contract |  |  |  | 41.9 | 28 | 6,985 | 8,086 | 148 |
+
+| Until 90% were verified | Computing | in PostgreSQL | in Java | On disk | Taken by the host | Idle | A task queued | MB/s sent |
+|---|---|---|---|---|---|---|---|---|
+| 64 × shard | 55% | 38% | 9% | 3% | 9% | 34% | 33% | 2.2 |
+| 1 × leave | 50% | 21% | 25% | 1% | 24% | 25% | 55% | 10.2 |
+| 20 × routers | 49% | 0% | 39% | 0% | 12% | 39% | 24% | 9.8 |
+| 5 × controller | 22% | 0% | 15% | 1% | 11% | 67% | 9% | 2.4 |
+| 8 × load | 28% | 0% | 17% | 0% | 8% | 64% | 8% | 9.4 |
+
+- The shards' time, by their status: 54% backfill, 22% expand, 19% backfill: writes are queueing; pN N ms, 4% verified, 1% backfill: too many writes have lately taken over N ms.
+- A shard server's sessions, on average: 31.44 idle, 1.72 running, 0.39 IO:WALSync, 0.28 LWLock:WALWrite, 0.17 in transaction.
+- A leave server's sessions, on average: 24.63 idle, 2.03 running, 1.19 LWLock:WALWrite, 0.47 IO:WALSync, 0.09 Client:ClientRead.
+
+| Shard | Verified, s | Writes a second | Write p99, ms | Computing | Taken by the host | Its time |
+|---|---|---|---|---|---|---|
+| 54 | 76.3 | 4 | Failed | 34% | 57% | 45% expand, 34% backfill: writes are queueing; pN N ms, 14% backfill, 3% verified, 3% verify |
+| 63 | 73.7 | 4 | 7,334 | 52% | 12% | 61% backfill: writes are queueing; pN N ms, 21% expand, 14% backfill, 4% verified |
+| 62 | 73.7 | 4 | 8,490 | 52% | 3% | 50% backfill: writes are queueing; pN N ms, 25% expand, 18% backfill, 4% backfill: too many writes have lately taken over N ms, 4% verified |
+| 61 | 73.7 | 4 | Failed | 43% | 0% | 71% backfill, 21% expand, 4% backfill: writes are queueing; pN N ms, 4% verified |
+| 60 | 73.7 | 4 | 8,914 | 59% | 3% | 75% backfill, 21% expand, 4% verified |
+| 31, the median | 73.7 | 4 | 8,490 | 64% | 10% | 79% backfill, 18% expand, 4% verified |
+
+### What it showed
+- **Nine tenths of the split took 90 s, and the last two shards 227.** Both had slower machines, of which the host took half. The hottest shard was no longer last.
+- **The hot records now outlast an open snapshot.** While it was open 29,839 writes still failed, against 128,504 in run 2. Afterwards 34 did, against 106,180.
+- The throttle no longer starves many links. The extraction was verified in 76 s, but at a median write of 208 ms.
+- After the extraction's cutover, 150 samples of its server found on average 73 sessions that had sealed and waited for their landing, 5 that waited for an advisory lock inside the seal, and 4 that ran.
+  PostgreSQL took 2.9 cores and the agent 1.4.
+
+## The three runs side by side
+
+| | Run 1 | Run 2 | Run 3 | The limit |
+|---|---|---|---|---|
+| The split verified, s: half of the shards; 90%; the last | 102; 145; 206 | 68; 97; 168 | 57; 90; 227 | 15 to 16; the last 21 to 26 |
+| Failed requests for employees, after the warm-up | 392,995 | 235,349 | 31,145 | |
+| Of those, not while the snapshot was open | 255,690 | 106,845 | 1,306 | |
+| The extraction verified, s | 95 | 281 | 76 | 2 |
+| Its handoffs, s | 45 to 60 | 11 to 16 | 10 to 16 | 0.015 |
+| Its contract, s | 123 | 33 | 42 | |
+| Failed leave requests, after the warm-up | 60,494 | 2,058 | 1,077 | |
+| Failed requests in the cold start | 106 | 100 | 257 | |
+
+Each run had about 25 million requests.
+
+## What stands in the way
+1. **The split's bulk waits for the throttle.** Its median shard is at 3.8 times the limit, or 2.3 times what the load leaves room for. Shards are 37% idle, with 1.6 sessions running on four cores, although the copy has its floor.
+   Their write p99 is 87 to 230 ms before any copy, so little of it is the copy's to give back. The next thing to try is a floor by idle processors.
+2. **Its tail is slower machines,** and a shard's copy cannot move to another, since it runs inside that server. Those two were 39% busy and had no processor left. Only less work for each row would shorten it.
+3. **A hot record under an open snapshot** still fails writes, since each call walks the dead rows of all earlier ones. Fewer calls, by a tick that grows past 8 ms, would make fewer of them.
+4. **The extraction's commits wait for their landings,** on a server whose processors are not full. So it is coordination: one agent lands for 64 old shards, 2 ms away. Where a landing's time goes there is not yet traced.
+5. **Its handoffs take a thousand times the limit,** and twice to four times what they take on one machine. They begin with cold sessions on the other side, and end in that queue.
