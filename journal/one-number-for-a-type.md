@@ -55,7 +55,7 @@ on new and on kept connections, and compared `pg_dump` through the port with a d
 It has no description, so its arrays could not be told from an application's `bytea`, and a driver that had registered the type read them as bytes. Now the port has the server describe the query that gives the same rows,
 in the same packet, and changes them as it does a result's (`BinaryCopy`). A table's generated columns are left out of a `COPY`, so those are asked for too. A string of several statements is cut around it, since an earlier one may make its table.
 Going by each value's form alone would have changed a `bytea` that holds an array's image.
-The first version went by the statement's words alone, and a tester (a model) ended a session with `NULL 'binary'` in a CSV's options. The words now only decide whether to ask, and the server's reply says which form it is.
+The first version went by the statement's words alone, so `NULL 'binary'` in a CSV's options ended the session. The words now only decide whether to ask, and the server's reply says which form it is.
 
 ## What is left
 Own numbers still leave in a text `COPY` of the catalogs, in JSON, and through an application's views and functions. A later question with such a number finds its type, unless that number is another type's first.

@@ -1,6 +1,6 @@
 # A trial of the peak
 
-This is the report of a trial on `b1912c30`, as it was written. It led to [folding](folding.md) and [a shard's tick](a-shards-tick.md). Its code is in `peak-trial-1.patch` to `-4.patch`, which apply to that commit.
+This trial ran on `b1912c30`, which is what "today" means below. It led to [folding](folding.md) and [a shard's tick](a-shards-tick.md). Its code is in `peak-trial-1.patch` to `-4.patch`, which apply to that commit.
 
 **A call to a shard is dear, and a record in it is cheap.** Fewer calls doubled the mirrored load served, and carried a hot record. Two router changes ended the collapse. **Twice the peer's speed was not reached.**
 
