@@ -73,3 +73,13 @@ The third throttle also starved an extraction of 64 links with four writes a sec
 - An agent holds about 675 MB in `split` and 770 in `peak`, since ZGC's heap of 512 is touched at the start. With `-Xms224m -XX:SoftMaxHeapSize=224m` it held 384 and 587, in one run each. That was not taken:
   it still misses 512, its cost in processor time is not known, and three migrations at once on 64 shards fill the whole heap.
 - There are more constants than before.
+
+## With everything else, against 0.6
+`bin/bench split --runs 1 --warm-up 14 --only switchback --until verified`, on 32 cores, alternately, with the history checked. The peer was not run.
+
+| | Seconds to verified | Write p99, ms | Held | Read p99, ms | The cores waited for the host, s |
+|---|---|---|---|---|---|
+| `b1912c30` | 21.6, 16.1, 17.2 | 19.5, 21.6, 18.0 | 0 of 3 | 10.3, 10.6, 9.8 | 24, 13, 15 |
+| `293fa6ec` | 11.9, 15.5, 20.5 | 19.2, 17.0, 16.2 | 2 of 3 | 16.5, 15.2, 15.0 | 1, 6, 20 |
+
+**This shows no gain in time:** the six times rank exactly as the host's waits do. Reads are slower by 5 ms at p99, which we put down to [the tick](a-shards-tick.md).

@@ -22,4 +22,4 @@ One more call in the packet of each lone write. Not measured.
 ## Later: a lone read in a session from before the standby
 `enter` says once whether every commit must be checked. So a session that entered before `synchronous_standby_names` was set commits its lone reads with no wait, until a step turns the gate.
 The outside check of the promises (`--kind split`, seed 730114) had a port's read show a write that had got `08007`, and that the promoted standby lacked. That fits this cause, but the session's last entry is not in the record.
-To check every lone read would add a statement to the port's shortest path. So [a look now turns the gate](sessions-missed-a-new-standby.md) when standbys come to be named, which leaves a fifth of a second.
+To check every lone read would add a statement to the port's shortest path. So [a look now turns the gate](sessions-missed-a-new-standby.md) when standbys come to be named, which leaves about half a second.

@@ -1130,12 +1130,25 @@ END $$;
 CREATE FUNCTION switchbackfn_employees.follow_standbys() RETURNS void
     LANGUAGE plpgsql
     SET lock_timeout TO '200ms'
-    AS $$
+    AS $_$
+DECLARE
+  _gate text;
+  _name text;
 BEGIN
-  PERFORM set_config('synchronous_commit', 'local', true), "switchbackfn_employees".turn_gate(true);
-EXCEPTION WHEN lock_not_available THEN
-  NULL;
-END $$;
+  PERFORM set_config('synchronous_commit', 'local', true), pg_advisory_xact_lock(1398227488, 490336133);
+  FOR _gate IN SELECT quote_ident(nspname) AS gate FROM pg_namespace
+WHERE nspname > 'switchbackgate_employees_' AND nspname < 'switchbackgate_employees_' || 'g' AND substr(nspname, length('switchbackgate_employees_') + 1) ~ '^[0-9a-f]{7}$' LOOP
+    _name := regexp_replace(_gate, '.([0-9a-f]{6}"?)$', CASE current_setting('synchronous_standby_names') WHEN '' THEN '0' ELSE '8' END || '\1');
+    CONTINUE WHEN _name = _gate;
+    EXECUTE format('ALTER SCHEMA %s RENAME TO %s', _gate, _name);
+  END LOOP;
+EXCEPTION WHEN OTHERS THEN
+  IF SQLSTATE <> '55P03' AND -- Null if there is none. It changes with any of them.
+(SELECT string_agg(concat_ws(' ', e.oid, e.xmin, p.xmin), ',' ORDER BY e.oid) FROM pg_event_trigger e JOIN pg_proc p ON p.oid = e.evtfoid
+ WHERE e.evtenabled IN ('O', 'A') AND e.evtevent <> 'login') IS NULL THEN
+    RAISE;
+  END IF;
+END $_$;
 
 CREATE FUNCTION switchbackfn_employees.forward_postponed() RETURNS void
     LANGUAGE plpgsql

@@ -392,7 +392,7 @@ class CancelledCommitTest {
         OwnServers.run(() -> {
             try (Rig rig = new Rig(ITEMS + COMMITS_AT_ONCE, TABLES).adopt();
                     PortSession port = new PortSession(rig.database, "main")) {
-                port.enter();
+                JsonNode firstGate = port.enter().get("gate");
                 for (boolean named : List.of(true, false, true, false)) {
                     waitForStandby(rig.database, named);
                     rig.look();
@@ -404,6 +404,7 @@ class CancelledCommitTest {
                     rig.look();
                     port.begin().run("ROLLBACK");
                 }
+                assertThat(port.enter().get("gate")).isEqualTo(firstGate);
             }
         });
     }

@@ -68,11 +68,22 @@ EXCEPTION WHEN OTHERS THEN
 END $switchback$;
 
 -- A session learns only as it enters whether its lone reads must wait for standbys. The turn itself need not, and they may be away.
+-- Only the first digit changes, so a standby that comes and goes leaves the schemas as they were.
 CREATE FUNCTION ${code}.follow_standbys() RETURNS void LANGUAGE plpgsql SET lock_timeout = '200ms' AS $switchback$
+DECLARE
+  _gate text;
+  _name text;
 BEGIN
-  PERFORM set_config('synchronous_commit', 'local', true), ${code}.turn_gate(true);
-EXCEPTION WHEN lock_not_available THEN
-  NULL;
+  PERFORM set_config('synchronous_commit', 'local', true), pg_advisory_xact_lock(${gateLock});
+  FOR _gate IN ${gates} LOOP
+    _name := regexp_replace(_gate, '.([0-9a-f]{6}"?)$', CASE current_setting('synchronous_standby_names') WHEN '' THEN '0' ELSE '8' END || '\1');
+    CONTINUE WHEN _name = _gate;
+    EXECUTE format('ALTER SCHEMA %s RENAME TO %s', _gate, _name);
+  END LOOP;
+EXCEPTION WHEN OTHERS THEN
+  IF SQLSTATE <> '55P03' AND ${eventTriggers} IS NULL THEN
+    RAISE;
+  END IF;
 END $switchback$;
 
 -- The other datasets that have been in a move here. Any role could make such a schema, so only our own role's count.
