@@ -332,7 +332,13 @@ components:
       type: object
       oneOf:
         - required: [verb, migration]
-          properties: {verb: {enum: [pause, resume, accept_disks, verify, approve, contract, leave_old_store]}, migration: {type: string}}
+          properties: {verb: {enum: [pause, resume, accept_disks, verify, contract, leave_old_store]}, migration: {type: string}}
+        - required: [verb, migration]
+          properties:
+            verb: {enum: [approve]}
+            migration: {type: string}
+            end_window: {type: boolean, description: Contract need not wait for the rest of the window.}
+            without_old_store: {type: boolean, description: A move's contract may do without the old shards that are out of reach now.}
         - required: [verb, migration]
           properties:
             verb: {enum: [throttle]}
@@ -404,7 +410,7 @@ components:
         - required: [verb, window]
           properties: {verb: {enum: [add_freeze]}, window: {$ref: "#/components/schemas/Freeze"}}
         - required: [verb, name]
-          properties: {verb: {enum: [revoke_token, lift_freeze]}, name: {type: string}}
+          properties: {verb: {enum: [confirm_token, revoke_token, lift_freeze]}, name: {type: string}}
     Duration: {type: string, format: duration, examples: [PT336H]}
     Throttle: {type: object, properties: {target_p99_millis: {type: number}, max_records_per_second: {type: integer}}}
     Roles: {type: array, items: {enum: [application, viewer, operator, approver]}}

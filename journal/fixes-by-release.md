@@ -52,7 +52,7 @@ Three splits under load were verified in 21, 28 and 44 s, against the last relea
 - An old store's backup was served, and the new store's copy then emptied, if it was restored after a detach or during an empty new store's readmit. A new store on a disk from before a detach was called verified for a second.
 - A store that missed two amendments of one enum could not catch up. Nor could a shard that was restored, after contract had ended, to the middle of the copy.
 - In a move, `rollback` did not end if another write had taken a unique value that an undone write needed back: under a rule of the new store's own, in a canary, or above READ COMMITTED.
-- A move's old store that came back empty stayed closed for good. Once it has its tables again, it is [filled from the new store](../docs/move-recovery.md#an-old-store-with-no-backup).
+- A move's old store that came back empty stayed closed for good. Once it has its tables again, it is [filled from the new store](../docs/move-recovery.md#schema_lost-the-old-server-is-empty).
 - After cutover, an old store on a disk from before `start` took plain SQL for as long as the new store was down.
 - `status` and `history` now say when a restart of the old server may have lost a suspension's writes.
 - The console could cut over or approve another state than its dialog showed, act on the migration that you had just left, and call a rollback safe while a store was down.
@@ -146,9 +146,9 @@ Three splits under load were verified in 21, 28 and 44 s, against the last relea
 
 ### Speed
 
-- A routed request costs routers and agents a little over half of what it did. Small ones go on a [channel](../docs/internals/architecture.md#from-router-to-agent), for which a router opens a second connection to each agent's port, and a busy shard's requests wait about 1 ms to share a call. A router with fewer than four cores serves on one.
-- An idle fleet with 40 datasets takes about a quarter of the processor time that it did, because agents [look only when something has changed](../docs/internals/architecture.md#when-an-agent-looks). A database can hold [hundreds of datasets](../docs/limits.md#many-datasets).
-- A lone write in a move [brings its own parcel](../docs/internals/moves.md#the-rules), and costs the two servers about half of what it did, or two thirds after cutover. One that an agent's crash leaves behind is sent within 200 ms, not 25.
+- A routed request costs routers and agents a little over half of what it did. Small ones go on a [channel](../router/src/main/java/dev/switchback/router/package-info.java), for which a router opens a second connection to each agent's port, and a busy shard's requests wait about 1 ms to share a call. A router with fewer than four cores serves on one.
+- An idle fleet with 40 datasets takes about a quarter of the processor time that it did, because agents [look only when something has changed](../agent/src/main/java/dev/switchback/agent/worker/package-info.java). A database can hold [hundreds of datasets](../docs/limits.md#overload).
+- A lone write in a move [brings its own parcel](../docs/internals/moves.md#a-write-before-cutover), and costs the two servers about half of what it did, or two thirds after cutover. One that an agent's crash leaves behind is sent within 200 ms, not 25.
 - A write of one record is [mirrored](../docs/internals/architecture.md) with less work, in both directions. Where a plan only alters tables, an `UPDATE` of one row no longer reads the rest of its record.
 - Plain SQL costs less, above all on a table that is only adopted. A trigger no longer holds all of a large statement's keys in memory.
 - A lone write under a search index [returns its own documents](../docs/internals/search.md#how-it-works), and costs PostgreSQL about a third of what it did. An idle index costs it about an eighth. After a lull, unwrapped SQL may take 200 ms to reach an index.
@@ -169,7 +169,7 @@ Three splits under load were verified in 21, 28 and 44 s, against the last relea
 - A step that locks several tables or partitions gives way before the server would end an application's transaction as a deadlock's victim.
 - A crash voids the verdict if a table has been made `UNLOGGED`, and contract keeps a table that was published or subscribed to after its gate.
 - `next` in `status` is only ever a command that would be accepted. So it no longer says `amend`, which the blocker `schema_changed` still names.
-- What plain SQL writes on an old store that was restored to before `start` [is kept](../docs/move-recovery.md#writes-on-a-disk-from-before-the-move). Where it meets a later write, the one that gives way is saved, and `status` names it as `displaced_writes`. That holds for a backup from before the upgrade too, but there stale records may be named as well, so take a new one.
+- What plain SQL writes on an old store that was restored to before `start` [is kept](../docs/move-recovery.md#displaced_writes-two-writes-collided). Where it meets a later write, the one that gives way is saved, and `status` names it as `displaced_writes`. That holds for a backup from before the upgrade too, but there stale records may be named as well, so take a new one.
 - An old store that is restored to a disk from a split that was removed is readmitted. For one that cannot be, `status` asks for a later backup, and no longer for `rollback --all`.
 - No restore in a move brings a deleted record back, also after a fresh copy, a collection before the move, or a restore of each store in turn.
 - An old store that is restored from before `start` is readmitted after an `amend` too, and `--old-store-lost-nothing` is no longer offered while the new store answers.
@@ -180,7 +180,7 @@ Three splits under load were verified in 21, 28 and 44 s, against the last relea
   attached again no longer repeats ids that the lost one gave out.
 - Contract silently undid an enum value, default, trigger, function or right that changed during a move, and brought back a rule dropped during a retype. With no migration, routed writes kept a column's old default.
 - A URL that led to another shard's database, or a `DataSource` wrapper with its pools in the wrong order, had writes acknowledged on the wrong shard.
-  Both are now [refused](../docs/commands/readdress.md#a-url-that-leads-to-the-wrong-shard).
+  Both are now [refused](../docs/commands/readdress.md).
 - A stalled shard, link or index slowed or shed other datasets' requests. An agent may now open 4 more connections for each further dataset in a database.
 - A drafted `TYPE timestamptz` converted as if the database were in UTC.
 - An `ALTER TABLE` that rewrote a table made reads give 404, and made a move or an index delete records.
@@ -190,7 +190,7 @@ Three splits under load were verified in 21, 28 and 44 s, against the last relea
 - Contract lost a subscription's writes, and indexes missed them. So it was with writes through a parent table.
 - Under a publication of all tables, a move could neither cut over nor roll back. Such a move goes on after the upgrade. The database owner's `pg_dump` was denied our schemas.
 - The copy skipped rows whose key's operators were off the search path, and a respelled key did not reach the other layout.
-- An index kept documents that differed from their records after a shard's failover or restore, a table's rewrite or a disabled trigger. It now [catches up before it answers](../docs/search-recovery.md#when-records-change-with-no-write). Its connections also follow `readdress`.
+- An index kept documents that differed from their records after a shard's failover or restore, a table's rewrite or a disabled trigger. It now [catches up before it answers](../docs/search-recovery.md#index_behind-the-index-is-catching-up). Its connections also follow `readdress`.
 - `status` and the console told you to retire healthy routers while a shard held a cutover up, and advised steps that would be refused. `next` is now absent until its command would be accepted.
 - After an OpenSearch primary failed, a replica could answer searches without acknowledged writes. An agent stayed on a node that was cut off from its cluster.
 - An adopted index's second alias went on serving the old documents after a rebuild.

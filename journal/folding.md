@@ -63,12 +63,34 @@ Now each statement groups its requests by key first. So does a group of reads.
 A slower call makes fewer dead rows, and takes a larger group, up to 128 requests. So the cost still grows for as long as the snapshot is open, but ever more slowly. A snapshot of hours beside
 such a record has not been tried. That run also waited on multixacts' locks; one session alone made none here, so we have not found their source.
 
+## A key that refers to the hot record
+Two more runs at full size still failed 29,839 and 20,670 writes beside a snapshot, all on the two hottest records, from 12 s after it began. One machine did not show it: 70 s of snapshot cost a median of 39 ms, and no failure.
+By the latencies, a dead row cost some thirty times as much on the separate machines, which slower processors cannot explain. The difference was the extraction. `leave_requests` has a foreign key to `employees`, and so:
+
+- **Every write looked the record up again.** A table with any rule had its stored rows compared with each state. The test that counts look-ups had no such table.
+- **No delete was folded.** One write in twenty is one, so a call of 128 stored a dozen states, each with all of its periods. We think that this made the multixacts too: a key's check locks the row in a subtransaction, and the next round changes it. With one round we counted none.
+- **A group had 128 requests at most.** Once a call took 85 ms, 1,500 writes a second no longer fitted, though a larger group would have cost little more.
+
+Now the stored rows are read once for a record. A rule of a table's own cannot refuse a removal, and a key that refers to it cannot refuse an insert, so the two are told apart. A removal is folded if no row refers to what it removes,
+by the key's own operator. A table that we may not read whole counts as referring. The record is first locked as a delete would lock it.
+We had argued that lock away: a row that is added meanwhile could count as added after us. An independent tester showed that this is wrong. Its writer can commit, read the old record, and then find it made anew while the row stood. That happened in 3 tries of 119.
+A group takes up to 1,024 writes of a record, while their replies stay within what a call is allowed.
+
+`bin/bench hot --hot 1200 --rate 1500 --records 20000 --referred --backup 60`, one run of each, side by side on a busy machine, with a record of 45 periods. The three changes were not timed apart.
+
+| | Failed writes | In the snapshot's last seconds: median; p99, ms | PostgreSQL's cores then |
+|---|---|---|---|
+| Before | 57,307 | Most failed | |
+| After | 0 | 97; 237 | 1.9 |
+
+The cost still grows, as the root of the time: a slower call leaves fewer dead rows. Over half of a session's time is then in walking them, about a dozen times for a call. It also stays up for some seconds after the snapshot, until a vacuum.
+
 ## What is not folded
 A dataset in a move, a partitioned table, a key with several spellings, a table with a trigger of the user's, an adopted record with further tables, and a table with a generated column.
 Nor is a write that changes a column under a `CHECK`. Each of those still costs a round, and such a record takes about 1,000 writes a second. Evaluating checks is the next step, and then further tables.
 
-One doubt remains. If a plan's `record` query reads a table through a function, it reads the stored rows and not those in memory. That nearly always differs, and so stores the state.
-Where it does not differ, a state that was replaced at once could be acknowledged though it would not have fitted. The last state is always stored and checked.
+We listed one doubt as a known issue: a `record` query that reads a table through a function would read the stored rows, and not those in memory. We wrote a guard against it, and then its test could not start.
+`plan` already refuses such a query, by a function, an operator, a view, a computed statement or `query_to_xml`. The guard went, and the test now holds `plan` to that.
 
 ## Wrong guesses
 - We meant to port the trial's function, with its fallback to the old one for the whole group. One delete or one odd value would then have cost the group all of its gain.

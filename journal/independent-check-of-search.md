@@ -64,7 +64,7 @@ Reading found both bugs, and the runs hit neither. `IndexOutageTest` covers them
 Reading also found these. The second has since been reproduced and [mended](bugs-found-in-search.md#found-by-reading):
 
 - A write that is not yet acknowledged can show and then vanish within one layout, through a replica or a crash of the cluster. It is now
-  among [the limits](../docs/search.md#limits).
+  among [the limits](../docs/limits.md).
 - An agent creates a layout's index before the shard has judged its orders. One that wakes at that point can re-create a dropped index,
   which is then empty, unused and never removed. If someone deletes an index before the last shard has attached it, it is re-created
   too, without what the other shards may already have copied and verified.

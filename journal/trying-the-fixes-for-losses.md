@@ -2,7 +2,7 @@
 
 An independent tester (a model) had 40 minutes with the fixes for `MERGE`, null keys, added columns, declarations, ETags and contract. It read each for the cases
 that its author had doubted, and tried them on the store tests' rig: real servers and an agent, with no router.
-Three finds were then shown on a whole fleet, and those that stay open have their checks in [known-bugs/](../known-bugs).
+Three finds were then shown on a whole fleet, and those that stay open have their checks in known-bugs/.
 
 | Trial | Result |
 |---|---|

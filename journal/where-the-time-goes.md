@@ -4,6 +4,9 @@
 One machine carries a quarter of Quillmark's load at most, and its shards share their cores. So it cannot say where the time of the whole job goes:
 with 45 million employees on 64 shards, 300 routers and 25,000 writes a second, how long does each phase take on each shard, what are the machines doing meanwhile, and why are the last ones last?
 
+A second question came once the job had reached contract: what does each kind of lost machine cost at that size? On one machine a killed process closes its sockets, and its load is a tenth.
+A silent machine, 15 routers that start into 2,500 requests a second, and 300 routers that turn to one agent need separate machines.
+
 ## The method
 [`bin/machine`](../docs/internals/benchmarks.md#on-your-own-machines) ran the split and the extraction together, there and back and on to contract, on 99 shared virtual machines with 516 cores:
 64 shards of 4 cores, each with its agent; the leave server with 8 cores and its agent; 20 machines of 15 routers; five controllers; eight load generators, and the operator's.
@@ -274,7 +277,263 @@ Offline, the split took the median shard 15.0 s, and the slowest 26.1 s.
 - After the extraction's cutover, 150 samples of its server found on average 73 sessions that had sealed and waited for their landing, 5 that waited for an advisory lock inside the seal, and 4 that ran.
   PostgreSQL took 2.9 cores and the agent 1.4.
 
-## The three runs side by side
+## Run 4: the same product, with lost machines
+At `e5c67065`, with a standby for the last shard. The faults came between the last cutover and `verify`, and [have their own entry](lost-machines.md).
+
+Offline, the split took the median shard 14.9 s, and the slowest 22.7 s.
+
+#### split-pay-history
+
+| Seconds from the command | Half of the shards | 90% | The last | It returned | Write p50, ms | p99 | Longest | Failed |
+|---|---|---|---|---|---|---|---|---|
+| Before `start` |  |  |  |  | 11 | 91 | 374 | 0 |
+| start: expanded | 6.9 | 6.9 | 6.9 |  |  |  |  |  |
+| start: copied | 51.4 | 90.6 | 134.3 |  |  |  |  |  |
+| start: verified | 54.9 | 96.5 | 148.7 | 149.1 | 14 | 116 | 2,388 | 0 |
+| cutover | 2.2 | 2.2 | 2.2 | 2.3 | 15 | 110 | 339 | 0 |
+| rollback | 1.6 | 1.6 | 2.6 | 2.4 | 15 | 78 | 339 | 0 |
+| second cutover | 2.7 | 2.7 | 2.7 | 2.7 | 15 | 91 | 241 | 0 |
+| verify |  |  |  | 46.0 | 16 | 128 | 900 | 0 |
+| approve |  |  |  | 1.5 | 14 | 134 | 501 | 0 |
+| contract |  |  |  | 2.8 | 16 | 279 | 857 | 0 |
+
+| Until 90% were verified | Computing | in PostgreSQL | in Java | On disk | Taken by the host | Idle | A task queued | MB/s sent |
+|---|---|---|---|---|---|---|---|---|
+| 64 × shard | 52% | 34% | 9% | 3% | 4% | 41% | 26% | 2.9 |
+| 1 × leave | 73% | 33% | 30% | 0% | 2% | 25% | 60% | 12.6 |
+| 20 × routers | 50% | 0% | 39% | 0% | 7% | 43% | 20% | 9.7 |
+| 5 × controller | 23% | 0% | 15% | 1% | 3% | 74% | 7% | 2.3 |
+| 8 × load | 28% | 0% | 17% | 0% | 8% | 64% | 8% | 9.4 |
+
+- The shards' time, by their status: 41% verified, 35% backfill, 19% backfill: writes are queueing; pN N ms, 2% verify, 1% verify: writes are queueing; pN N ms.
+- A shard server's sessions, on average: 34.06 idle, 1.42 running, 0.32 IO:WALSync, 0.17 LWLock:WALWrite, 0.10 in transaction.
+- A leave server's sessions, on average: 124.77 idle, 23.87 in transaction, 4.96 LWLock:LockManager, 3.94 running, 1.14 Lock:advisory.
+
+| Shard | Verified, s | Writes a second | Write p99, ms | Computing | Taken by the host | Its time |
+|---|---|---|---|---|---|---|
+| 35 | 148.7 | 422 | 128 | 70% | 5% | 44% backfill, 42% backfill: writes are queueing; pN N ms, 10% verify: writes are queueing; pN N ms, 2% verify, 1% expand |
+| 17 | 140.3 | 377 | 208 | 38% | 49% | 52% backfill, 35% backfill: writes are queueing; pN N ms, 8% verify, 3% verify: writes are queueing; pN N ms, 1% expand |
+| 22 | 138.4 | 349 | 198 | 37% | 51% | 70% backfill, 18% backfill: writes are queueing; pN N ms, 8% verify, 3% verify: writes are queueing; pN N ms, 1% expand |
+| 30 | 110.9 | 921 | 128 | 71% | 1% | 47% backfill: writes are queueing; pN N ms, 47% backfill, 3% verify, 1% expand, 1% verify: writes are queueing; pN N ms |
+| 63 | 105.5 | 356 | 128 | 59% | 2% | 67% backfill: writes are queueing; pN N ms, 27% backfill, 2% verify, 1% expand, 1% verify: writes are queueing; pN N ms |
+| 43, the median | 54.9 | 326 | 116 | 62% | 4% | 56% backfill, 34% backfill: writes are queueing; pN N ms, 2% expand, 2% verify: writes are queueing; pN N ms, 2% verified |
+
+#### extract-leave
+
+| Seconds from the command | Half of the shards | 90% | The last | It returned | Write p50, ms | p99 | Longest | Failed |
+|---|---|---|---|---|---|---|---|---|
+| Before `start` |  |  |  |  | 11 | 91 | 279 | 0 |
+| start: expanded | 18.7 | 23.8 | 26.8 |  |  |  |  |  |
+| start: copied | 40.5 | 40.5 | 40.5 |  |  |  |  |  |
+| start: verified | 40.5 | 43.7 | 45.3 | 45.4 | 61 | 2,764 | 6,652 | 44 |
+| cutover | 6.7 | 6.7 | 9.3 | 11.0 | 2,274 | Failed | 11,377 | 70 |
+| rollback | 12.7 | 12.7 | 12.7 | 15.0 | 4,288 | Failed | 10,319 | 108 |
+| second cutover | 6.3 | 8.9 | 11.5 | 11.7 | 1,094 | 4,502 | 7,334 | 17 |
+| verify |  |  |  | 34.7 | 110 | 777 | 1,616 | 0 |
+| approve |  |  |  | 1.7 | 91 | 393 | 477 | 0 |
+| contract |  |  |  | 24.6 | 21 | 393 | 900 | 0 |
+
+| Until 90% were verified | Computing | in PostgreSQL | in Java | On disk | Taken by the host | Idle | A task queued | MB/s sent |
+|---|---|---|---|---|---|---|---|---|
+| 64 × shard | 62% | 44% | 10% | 3% | 4% | 31% | 33% | 2.9 |
+| 1 × leave | 65% | 22% | 35% | 0% | 2% | 32% | 52% | 12.4 |
+| 20 × routers | 50% | 0% | 39% | 0% | 7% | 43% | 20% | 9.6 |
+| 5 × controller | 25% | 0% | 17% | 1% | 3% | 72% | 9% | 2.9 |
+| 8 × load | 28% | 0% | 17% | 0% | 11% | 61% | 9% | 9.3 |
+
+- The shards' time, by their status: 50% backfill, 24% expand, 17% verified, 5% backfill: writes are queueing; pN N ms, 2% backfill: too many writes have lately taken over N ms.
+- A shard server's sessions, on average: 28.93 idle, 1.93 running, 0.36 IO:WALSync, 0.23 LWLock:WALWrite, 0.13 in transaction.
+- A leave server's sessions, on average: 23.46 idle, 2.01 running, 0.31 LWLock:WALWrite, 0.30 IO:WALSync, 0.06 Client:ClientRead.
+
+| Shard | Verified, s | Writes a second | Write p99, ms | Computing | Taken by the host | Its time |
+|---|---|---|---|---|---|---|
+| 35 | 45.3 | 4 | 2,507 | 70% | 9% | 32% expand, 26% backfill: writes are queueing; pN N ms, 16% backfill: too many writes have lately taken over N ms, 16% verify: writes are queueing; pN N ms, 5% verified |
+| 63 | 43.7 | 4 | 4,084 | 58% | 1% | 33% backfill: writes are queueing; pN N ms, 28% expand, 17% verify: writes are queueing; pN N ms, 11% backfill, 6% backfill: too many writes have lately taken over N ms |
+| 61 | 43.7 | 4 | 3,528 | 60% | 0% | 33% expand, 28% backfill, 11% backfill: writes are queueing; pN N ms, 11% verify: too many writes have lately taken over N ms, 6% backfill: too many writes have lately taken over N ms |
+| 60 | 43.7 | 4 | 1,964 | 64% | 1% | 33% backfill: writes are queueing; pN N ms, 33% expand, 17% verify: writes are queueing; pN N ms, 11% backfill, 6% verified |
+| 54 | 43.7 | 4 | 2,632 | 57% | 0% | 33% expand, 28% backfill: too many writes have lately taken over N ms, 11% backfill: writes are queueing; pN N ms, 11% backfill, 6% verify: too many writes have lately taken over N ms |
+| 21, the median | 40.5 | 4 | 2,902 | 57% | 0% | 50% backfill, 44% expand, 6% verified |
+
+### What it showed
+- **No request for an employee failed in any step.** Beside the open snapshot 20,670 did, on the two hottest records. [Their cause](folding.md#a-key-that-refers-to-the-hot-record) was the leave requests' foreign key.
+- **The throttle is at its bound.** The copy raised the median and the p99 by 27%, and a run counts as held up to a quarter. So the idle 41% cannot be used without slowing writes further, and we left it as it is.
+- The extraction was as in run 3. Its faults also showed on 8 shards at 50 writes a second, on 18 machines: handoffs of 6 to 9 s, with waits of 4.7 s.
+
+## Run 5: with cheaper seals and chores, the preload, and folded deletes
+At `5146181f2`, with the same faults. **These hosts were the busiest yet:** before `start`, write p99 was 198 ms against run 4's 91, and the leave requests' median 59 against 11.
+Two shards copied only 1,300 records a second. We raised the split's target to 2 s after 416 s, and they ended 42 s later.
+
+Offline, the split took the median shard 16.6 s, and the slowest 32.4 s.
+
+#### split-pay-history
+
+| Seconds from the command | Half of the shards | 90% | The last | It returned | Write p50, ms | p99 | Longest | Failed |
+|---|---|---|---|---|---|---|---|---|
+| Before `start` |  |  |  |  | 17 | 198 | 900 | 0 |
+| start: expanded | 7.6 | 7.6 | 12.8 |  |  |  |  |  |
+| start: copied | 69.1 | 125.1 | 456.6 |  |  |  |  |  |
+| start: verified | 73.3 | 132.4 | 457.9 | 458.6 | 20 | 526 | 8,086 | 3,044 |
+| cutover | 2.1 | 2.1 | 4.4 | 4.4 | 22 | 552 | 1,697 | 0 |
+| rollback | 1.9 | 1.9 | 3.3 | 3.3 | 23 | 433 | 1,042 | 0 |
+| second cutover | 2.1 | 2.1 | 4.1 | 4.1 | 23 | 777 | 1,871 | 0 |
+| verify |  |  |  | 40.3 | 44 | 2,166 | 8,086 | 1,596 |
+| approve |  |  |  | 2.2 | 27 | 339 | 609 | 0 |
+| contract |  |  |  | 5.8 | 30 | 640 | 1,616 | 0 |
+
+| Until 90% were verified | Computing | in PostgreSQL | in Java | On disk | Taken by the host | Idle | A task queued | MB/s sent |
+|---|---|---|---|---|---|---|---|---|
+| 64 × shard | 50% | 33% | 9% | 3% | 9% | 38% | 29% | 2.3 |
+| 1 × leave | 44% | 18% | 20% | 1% | 27% | 28% | 36% | 7.1 |
+| 20 × routers | 50% | 0% | 41% | 0% | 13% | 37% | 26% | 10.2 |
+| 5 × controller | 22% | 0% | 15% | 1% | 7% | 70% | 9% | 1.4 |
+| 8 × load | 32% | 0% | 20% | 0% | 12% | 56% | 10% | 9.6 |
+
+- The shards' time, by their status: 44% verified, 31% backfill, 21% backfill: writes are queueing; pN N ms, 2% verify, 1% verify: writes are queueing; pN N ms.
+- A shard server's sessions, on average: 20.58 idle, 1.53 running, 0.37 IO:WALSync, 0.24 LWLock:WALWrite, 0.11 in transaction.
+- A leave server's sessions, on average: 32.90 idle, 1.68 running, 0.78 LWLock:WALWrite, 0.52 IO:WALSync, 0.06 Client:ClientRead.
+
+| Shard | Verified, s | Writes a second | Write p99, ms | Computing | Taken by the host | Its time |
+|---|---|---|---|---|---|---|
+| 63 | 457.9 | 339 | 7,334 | 53% | 36% | 60% backfill: writes are queueing; pN N ms, 38% backfill, 1% expand, 0% verify: writes are queueing; pN N ms, 0% verified |
+| 25 | 418.8 | 1513 | 2,764 | 45% | 43% | 49% backfill: writes are queueing; pN N ms, 28% verify: writes are queueing; pN N ms, 21% backfill, 1% verify, 0% expand |
+| 5 | 170.8 | 347 | 323 | 51% | 31% | 54% backfill, 37% backfill: writes are queueing; pN N ms, 7% verify, 1% expand, 1% verify: writes are queueing; pN N ms |
+| 9 | 149.9 | 322 | 266 | 47% | 38% | 53% backfill, 41% backfill: writes are queueing; pN N ms, 4% verify, 1% expand, 1% verify: writes are queueing; pN N ms |
+| 24 | 142.3 | 415 | 308 | 52% | 34% | 57% backfill, 28% backfill: writes are queueing; pN N ms, 7% verify: writes are queueing; pN N ms, 5% verify, 2% expand |
+| 14, the median | 73.3 | 325 | 412 | 57% | 7% | 74% backfill, 23% backfill: writes are queueing; pN N ms, 2% verified |
+
+#### extract-leave
+
+| Seconds from the command | Half of the shards | 90% | The last | It returned | Write p50, ms | p99 | Longest | Failed |
+|---|---|---|---|---|---|---|---|---|
+| Before `start` |  |  |  |  | 59 | 455 | 945 | 0 |
+| start: expanded | 17.7 | 19.0 | 25.3 |  |  |  |  |  |
+| start: copied | 133.4 | 133.4 | 133.4 |  |  |  |  |  |
+| start: verified | 133.4 | 133.4 | 134.5 | 134.6 | 105 | 1,539 | 6,335 | 15 |
+| cutover | 10.0 | 10.0 | 10.6 | 10.5 | 105 | 4,964 | 9,828 | 5 |
+| rollback | 10.3 | 10.3 | 11.5 | 11.6 | 1,616 | 6,034 | 8,914 | 48 |
+| second cutover | 7.1 | 7.1 | 7.7 | 8.0 | 189 | 1,466 | 2,902 | 0 |
+| verify |  |  |  | 67.4 | 148 | 2,166 | 3,528 | 19 |
+| approve |  |  |  | 3.6 | 68 | 580 | 816 | 0 |
+| contract |  |  |  | 59.8 | 18 | 323 | 816 | 0 |
+
+| Until 90% were verified | Computing | in PostgreSQL | in Java | On disk | Taken by the host | Idle | A task queued | MB/s sent |
+|---|---|---|---|---|---|---|---|---|
+| 64 × shard | 50% | 33% | 9% | 3% | 9% | 38% | 29% | 2.3 |
+| 1 × leave | 44% | 18% | 20% | 1% | 27% | 28% | 36% | 7.1 |
+| 20 × routers | 50% | 0% | 41% | 0% | 13% | 37% | 26% | 10.2 |
+| 5 × controller | 22% | 0% | 15% | 1% | 7% | 70% | 9% | 1.4 |
+| 8 × load | 32% | 0% | 20% | 0% | 12% | 56% | 10% | 9.6 |
+
+- The shards' time, by their status: 68% backfill: writes are queueing; pN N ms, 27% backfill, 3% expand, 1% backfill: too many writes have lately taken over N ms, 1% verified.
+- A shard server's sessions, on average: 20.58 idle, 1.52 running, 0.37 IO:WALSync, 0.24 LWLock:WALWrite, 0.11 in transaction.
+- A leave server's sessions, on average: 32.92 idle, 1.68 running, 0.78 LWLock:WALWrite, 0.52 IO:WALSync, 0.06 Client:ClientRead.
+
+| Shard | Verified, s | Writes a second | Write p99, ms | Computing | Taken by the host | Its time |
+|---|---|---|---|---|---|---|
+| 25 | 134.5 | 4 | 1,539 | 47% | 41% | 64% backfill: writes are queueing; pN N ms, 32% backfill, 3% expand, 1% verified, 1% verify |
+| 63 | 133.4 | 4 | 1,396 | 46% | 42% | 65% backfill: writes are queueing; pN N ms, 29% backfill, 6% expand, 1% verified |
+| 61 | 133.4 | 4 | 1,330 | 44% | 5% | 70% backfill: writes are queueing; pN N ms, 23% backfill, 4% expand, 2% backfill: too many writes have lately taken over N ms, 1% verified |
+| 60 | 133.4 | 4 | 2,063 | 53% | 17% | 58% backfill: writes are queueing; pN N ms, 34% backfill, 8% expand, 1% verified |
+| 59 | 133.4 | 4 | 1,871 | 56% | 20% | 75% backfill: writes are queueing; pN N ms, 21% backfill, 4% expand, 1% verified |
+| 31, the median | 133.4 | 4 | 1,616 | 46% | 3% | 72% backfill: writes are queueing; pN N ms, 25% backfill, 2% expand, 1% verified |
+
+### What it showed
+- **Nothing failed beside the snapshot,** which was open for 45 to 105 s, against 20,670. Nothing failed in the cold start, against 454, nor on the routers that started into their load, against 1,761.
+- **The two last shards had no processor left.** The host took 36 and 43% of them, and the load the rest. One had the hottest record, and the other the standby. They failed 3,000 writes in `start`, although the throttle was near its floor. `verify` failed 1,600 more, on the hottest shard and one other.
+  The run cannot tell whether the product has got dearer too: shards' and routers' shares of computing were as in run 4.
+- **The extraction's handoffs are little better:** 8 to 12 s, with waits of 3 to 10 s. Its median write in them fell from seconds to 0.1 to 1.6 s, and its steps failed 87 requests, against 239. But about 700 failed in the two minutes before the split's cutover, when no step of its own ran. We did not trace those.
+- Its copy took 135 s, against 45, throttled for two thirds of that. Its links have about 15,000 records each, and the preload begins at 100,000.
+- Its contract took 60 s, though no request failed or waited a second.
+
+## Run 6: the release's commit
+The question: does the whole job still end on the commit that is released, with the same six faults, and do [the two fixes from the leave server's second trace](the-leave-servers-time.md#the-second-trace) hold at this size?
+
+At `8489ecc1`, with seed 1925514786, and the throttle left alone. Its 35 million requests had no violation. [The faults](lost-machines.md) have their own entry.
+
+Offline, the split took the median shard 20.3 s, and the slowest 36.0 s.
+
+#### split-pay-history
+
+| Seconds from the command | Half of the shards | 90% | The last | It returned | Write p50, ms | p99 | Longest | Failed |
+|---|---|---|---|---|---|---|---|---|
+| Before `start` |  |  |  |  | 15 | 241 | 900 | 0 |
+| start: expanded | 7.6 | 7.6 | 7.6 |  |  |  |  |  |
+| start: copied | 71.8 | 113.9 | 208.6 |  |  |  |  |  |
+| start: verified | 79.3 | 117.3 | 217.0 | 217.3 | 18 | 241 | 7,701 | 0 |
+| cutover | 2.7 | 2.7 | 2.7 | 3.0 | 17 | 148 | 323 | 0 |
+| rollback | 1.9 | 1.9 | 1.9 | 2.7 | 19 | 253 | 900 | 0 |
+| second cutover | 2.4 | 2.4 | 2.4 | 2.4 | 19 | 189 | 580 | 0 |
+| verify |  |  |  | 65.9 | 18 | 293 | 1,466 | 0 |
+| approve |  |  |  | 1.4 | 15 | 374 | 777 | 0 |
+| contract |  |  |  | 3.4 | 17 | 374 | 1,042 | 0 |
+
+| Until 90% were verified | Computing | in PostgreSQL | in Java | On disk | Taken by the host | Idle | A task queued | MB/s sent |
+|---|---|---|---|---|---|---|---|---|
+| 64 × shard | 58% | 40% | 9% | 1% | 4% | 37% | 31% | 2.6 |
+| 1 × leave | 51% | 25% | 18% | 0% | 4% | 45% | 27% | 7.8 |
+| 20 × routers | 52% | 0% | 40% | 0% | 10% | 39% | 25% | 9.7 |
+| 5 × controller | 23% | 0% | 15% | 0% | 5% | 71% | 7% | 1.4 |
+| 8 × load | 35% | 0% | 22% | 0% | 7% | 58% | 10% | 9.3 |
+
+- The shards' time, by their status: 38% backfill, 33% verified, 25% backfill: writes are queueing; pN N ms, 3% verify, 1% verify: writes are queueing; pN N ms.
+- A shard server's sessions, on average: 22.35 idle, 1.79 running, 0.25 IO:WALSync, 0.13 LWLock:WALWrite, 0.09 in transaction.
+- A leave server's sessions, on average: 72.92 idle, 2.89 in transaction, 2.39 running, 1.52 Lock:advisory, 1.35 LWLock:LockManager.
+
+| Shard | Verified, s | Writes a second | Write p99, ms | Computing | Taken by the host | Its time |
+|---|---|---|---|---|---|---|
+| 48 | 217.0 | 394 | 4,727 | 50% | 33% | 48% backfill: writes are queueing; pN N ms, 46% backfill, 3% verify, 2% verify: writes are queueing; pN N ms, 1% expand |
+| 55 | 158.4 | 1513 | 241 | 78% | 1% | 61% backfill: writes are queueing; pN N ms, 33% backfill, 3% verify, 2% verify: writes are queueing; pN N ms, 1% expand |
+| 58 | 157.2 | 340 | 266 | 52% | 30% | 48% backfill: writes are queueing; pN N ms, 47% backfill, 3% verify, 1% expand, 1% verified |
+| 45 | 146.1 | 326 | 339 | 53% | 28% | 63% backfill, 29% backfill: writes are queueing; pN N ms, 6% verify, 1% expand, 1% verified |
+| 40 | 136.0 | 334 | 253 | 72% | 6% | 54% backfill, 35% backfill: writes are queueing; pN N ms, 5% verify, 4% verify: writes are queueing; pN N ms, 1% expand |
+| 9, the median | 79.3 | 317 | 198 | 65% | 1% | 64% backfill, 27% backfill: writes are queueing; pN N ms, 5% verify, 2% expand, 2% verified |
+
+#### extract-leave
+
+| Seconds from the command | Half of the shards | 90% | The last | It returned | Write p50, ms | p99 | Longest | Failed |
+|---|---|---|---|---|---|---|---|---|
+| Before `start` |  |  |  |  | 20 | 339 | 1,094 | 0 |
+| start: expanded | 13.4 | 14.8 | 16.0 |  |  |  |  |  |
+| start: copied | 83.3 | 83.3 | 85.8 |  |  |  |  |  |
+| start: verified | 86.9 | 87.5 | 92.2 | 92.4 | 48 | 2,063 | 5,746 | 10 |
+| cutover | 9.0 | 9.0 | 9.6 | 9.8 | 71 | 9,828 | 11,946 | 58 |
+| rollback | 7.1 | 7.1 | 7.1 | 7.5 | 3,360 | 6,985 | 10,319 | 14 |
+| second cutover | 6.1 | 6.1 | 6.1 | 6.3 | 59 | 4,084 | 5,746 | 36 |
+| verify |  |  |  | 39.8 | 87 | 3,200 | 3,704 | 89 |
+| approve |  |  |  | 2.4 | 65 | Failed | 3,528 | 22 |
+| contract |  |  |  | 40.5 | 28 | 777 | 3,528 | 12 |
+
+| Until 90% were verified | Computing | in PostgreSQL | in Java | On disk | Taken by the host | Idle | A task queued | MB/s sent |
+|---|---|---|---|---|---|---|---|---|
+| 64 × shard | 63% | 45% | 10% | 1% | 5% | 31% | 35% | 2.8 |
+| 1 × leave | 48% | 21% | 21% | 0% | 5% | 46% | 23% | 8.1 |
+| 20 × routers | 52% | 0% | 40% | 0% | 10% | 38% | 25% | 9.6 |
+| 5 × controller | 24% | 0% | 15% | 0% | 5% | 71% | 7% | 1.4 |
+| 8 × load | 35% | 0% | 22% | 0% | 7% | 58% | 10% | 9.3 |
+
+- The shards' time, by their status: 55% backfill: writes are queueing; pN N ms, 32% backfill, 5% expand, 3% verify, 2% verified.
+- A shard server's sessions, on average: 21.08 idle, 2.06 running, 0.26 IO:WALSync, 0.15 LWLock:WALWrite, 0.10 in transaction.
+- A leave server's sessions, on average: 37.66 idle, 1.57 running, 0.21 LWLock:WALWrite, 0.18 IO:WALSync, 0.04 Client:ClientRead.
+
+| Shard | Verified, s | Writes a second | Write p99, ms | Computing | Taken by the host | Its time |
+|---|---|---|---|---|---|---|
+| 58 | 92.2 | 4 | 1,782 | 48% | 32% | 74% backfill: writes are queueing; pN N ms, 9% verify: writes are queueing; pN N ms, 8% backfill, 7% expand, 1% verify: too many writes have lately taken over N ms |
+| 45 | 91.6 | 4 | 2,388 | 50% | 30% | 54% backfill: writes are queueing; pN N ms, 31% backfill, 6% expand, 6% verify: writes are queueing; pN N ms, 1% verify |
+| 61 | 87.5 | 4 | 1,964 | 63% | 1% | 59% backfill: writes are queueing; pN N ms, 28% backfill, 6% expand, 3% verify: writes are queueing; pN N ms, 2% verify |
+| 60 | 87.5 | 4 | 1,871 | 68% | 1% | 66% backfill: writes are queueing; pN N ms, 21% backfill, 6% expand, 3% verify, 2% verify: writes are queueing; pN N ms |
+| 57 | 87.5 | 4 | 2,274 | 60% | 1% | 49% backfill: writes are queueing; pN N ms, 39% backfill, 6% expand, 5% verify: writes are queueing; pN N ms, 1% verified |
+| 22, the median | 86.9 | 4 | 2,166 | 67% | 4% | 49% backfill: writes are queueing; pN N ms, 41% backfill, 4% expand, 4% verify, 1% verify: writes are queueing; pN N ms |
+
+### What it showed
+- **No request for an employee failed outside the faults,** and the write p99 in `start` was what it had been before. The split's last shard lost a third of its time to its host, and the one before had the hottest record.
+- **732 leave requests failed, 708 of them after the 3 s that an application waits for its pool.** 164 were in or between `start` and the handoffs. For the next three minutes none failed.
+  The other 568 came over four and a half minutes, beginning just before the routers' machine was lost. Half of those were on one link, whose one connection in each application did not keep up.
+  The leave server was half idle, but the hosts were taking up to 3 cores of an application's machine, and 4.6 of one router's. The median write stayed under 120 ms.
+- **The first cutover's wait was 12 s,** with the service's pools unopened, and the rollback began in its backlog.
+- **The extraction's contract took 40 s, with no long holder.** The old shards dropped their tables one after another, eight at a time, from 7 s to 38. On the shards where autovacuum held `employees`, it gave way after a second, as the fix intends.
+  That wait comes after the old tables are locked. Writes of employees queue behind that lock, and waited up to 1.5 s during the drops. Taking the weak lock before it would spare them that second.
+
+## The first three runs side by side
 
 | | Run 1 | Run 2 | Run 3 | The limit |
 |---|---|---|---|---|
@@ -289,10 +548,10 @@ Offline, the split took the median shard 15.0 s, and the slowest 26.1 s.
 
 Each run had about 25 million requests.
 
-## What stands in the way
+## What stood in the way after run 3
 1. **The split's bulk waits for the throttle.** Its median shard is at 3.8 times the limit, or 2.3 times what the load leaves room for. Shards are 37% idle, with 1.6 sessions running on four cores, although the copy has its floor.
    Their write p99 is 87 to 230 ms before any copy, so little of it is the copy's to give back. The next thing to try is a floor by idle processors.
 2. **Its tail is slower machines,** and a shard's copy cannot move to another, since it runs inside that server. Those two were 39% busy and had no processor left. Only less work for each row would shorten it.
 3. **A hot record under an open snapshot** still fails writes, since each call walks the dead rows of all earlier ones. Fewer calls, by a tick that grows past 8 ms, would make fewer of them.
-4. **The extraction's commits wait for their landings,** on a server whose processors are not full. So it is coordination: one agent lands for 64 old shards, 2 ms away. Where a landing's time goes there is not yet traced.
+4. **The extraction's commits wait for their landings,** on a server whose processors are not full. So it is coordination: one agent lands for 64 old shards, 2 ms away. [A later trace](the-leave-servers-time.md) found the lock table and the chores instead.
 5. **Its handoffs take a thousand times the limit,** and twice to four times what they take on one machine. They begin with cold sessions on the other side, and end in that queue.

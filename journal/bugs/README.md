@@ -426,6 +426,8 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 - [A report on the port got 25001 for its `SET TRANSACTION`](report-had-its-snapshot-too-early.md)
 - [A read-only report held up cutover](report-held-up-cutover.md)
 - [A request overtook the news of a detach](request-overtook-the-routes.md)
+- [Contract waited for autovacuum on a table that stays](referred-tables-vacuum-held-up-contract.md)
+- [In a handoff of many links, sessions went back to the store that they had left](routes-went-back-during-a-handoff.md)
 - [A revoked token came back after a restart, or at a controller with no leader](restarted-nodes-forget-revocations.md)
 - [A restored store served without the rows of an extension's table](restore-dropped-extension-rows.md)
 - [A dump that was restored by the database's owner, or with no rights, shut the port](restore-left-our-objects-to-another-role.md)
@@ -468,6 +470,7 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 - [A move's start failed writers whose snapshot was from before it](start-failed-earlier-snapshots.md)
 - [`status` and the console told the operator what they could not know](status-calls-open-what-it-cannot-see.md)
 - [A step kept its locks while it waited for an absent standby](step-locked-readers-out-for-a-standby.md)
+- [A step could wait 15 minutes for a commit that had no decision](step-waited-for-an-undecided-commit.md)
 - [A stopping router cut the reply to a committed write](stopping-router-cut-a-reply.md)
 - [An index's feed took whole batches for deleted during a table's rewrite](streamed-documents-missed-a-rewrite.md)
 - [`rollback` exited 0, or was barred, while SQL stayed on the new table](swap-back-never-ends.md)
@@ -504,3 +507,8 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 - [Ordinary changes in the window barred the rollback of a swapped name](window-changes-barred-a-rollback.md)
 - [A client could get another's reply](replies-crossed-on-a-channel.md)
 - [The port's sessions missed a new synchronous standby](sessions-missed-a-new-standby.md)
+- [A block on the port showed a commit that no synchronous standby had](block-showed-unconfirmed-commit.md)
+- [An error on the port could tell of another dataset's copy](error-from-a-neighbours-copy.md)
+- [A mark could pass a transaction that had yet to land](mark-passed-a-seal-with-no-slot.md)
+- [An old store's backup that was taken under writes could never repeat a deploy](backup-under-writes-missed-a-deploy.md)
+- [A readmit asked about a whole database key by key](readmit-asked-key-by-key.md)

@@ -15,8 +15,13 @@ They are kept in a map of their own, and not flagged, so that code which knows n
 a router that had noted a time with no token could never confirm that token at the next recovery. What agents pass on to a cut-off router still lists them, since that list only takes away,
 and the router would otherwise drop the very tokens that it is to confirm.
 
-## What is left
-A router that was stopped before the revocation, and starts first, confirms the token. It ends again when a router that knows better calls.
+## Later: only a running router confirms
+A router that was stopped before the revocation, and started first, confirmed the token until one that knew better called. Waiting for every router on the roll would not have helped: all may have been stopped.
+Now a router marks what it reads from its folder as recalled, until a table of the controllers names that token again. A recalled token can be ended and not confirmed. The mark is for each token,
+since a table from after one recovery says nothing of the unconfirmed ones, and the next recovery would have got them confirmed.
+
+After a loss of power, and with `serve`, no router has kept running. So `tokens confirm` lets the cluster's owner say so without handing out new secrets.
+`TokensTest.aRouterThatWasStoppedAtARevocationConfirmsNothingAfterAnyRecovery` shows it.
 
 ## Test
 `TokensTest.aRevokedTokenStaysSoBeforeAnyRouterHasReachedRestoredControllers`, which was expected to fail before, and the two after it.

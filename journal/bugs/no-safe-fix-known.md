@@ -43,6 +43,18 @@ Telling both survivors is worse, since B and C could then part from A with no op
 
 So the choice stays with the operator, who knows whether C is dead: `controllers recover`, or C on an empty folder, ends the stall.
 
+### What 0.7 still lists
+These too were weighed on paper only, at the end of 0.7.
+
+| Bug | Option | Why not |
+|---|---|---|
+| A superuser's listener is not ended. | Refuse a `NOTIFY` or a cutover while a superuser is connected. | SQL cannot tell a listener from a DBA's `psql`, and one can connect later. |
+| A direct `setval` in a block is put back in silence. | A `MINVALUE` at the block's start, as the only rule that `setval` obeys | It was [rejected before](../sequences-across-stores.md), and would not keep a shard to its turn. |
+| An overwritten alias goes unnoticed if the agent dies. | Set the marker of doubt in the switch's own call, and remove it after the check. | Every agent that died there would halt a cutover for an operator, though nobody had changed an alias. |
+| A direct write to an index in adoption is overwritten. | Make its other aliases read-only. | The concrete name stays open. |
+| A deferred trigger's reads of a neighbour are not checked. | Fire it ahead of the commit, as a seal does. | Those sessions would then get [its early order](deferred-rule-checked-too-early.md) too. |
+| A move that 0.6 began keeps what is now refused. | Give it back, as one of 0.5's is. | Its running moves are to go on. A refusal at cutover would come after its trigger had fired, and does nothing for one that is cut over. |
+
 ## The losses that have a test
 Each is expected to fail, in `LastCopyLostTest` unless another class is named.
 

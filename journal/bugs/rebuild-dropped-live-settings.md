@@ -38,4 +38,10 @@ Now it counts unless the plan maps it, or the new layout declares that new field
 To ask whether any document has the field would have spared that, but misses one that was added by hand and then used.
 
 A rollback now takes back the carried kinds of settings, where they differ from those that the layout was made with. Fields stay behind, since the old layout's documents would not be indexed by them, and so does a pipeline, which may use those.
-A refusal, as a move's rollback has, was not built: it would hold up the way back from a bad layout for a changed limit.
+A refusal, as a move's rollback has, was not built at first: it would hold up the way back from a bad layout for a changed limit.
+
+## Later: what cannot be taken back refuses
+Limits are still taken back. A field, a pipeline or a static setting that only the new layout was given now refuses a rollback, at the gate and again in the switch, and `--detach` passes both.
+The measure is the rehearsal's index, whose hashes the design keeps. The plan's own text would not do, since OpenSearch adds parameters to such types as `completion`, and each would have barred the way back.
+A field that may be a guess counts only if both layouts guess by the same rules. Otherwise a new key in a document would bar the way back to a layout that never indexed new keys.
+`ServingDefinitionTest.anyOtherChangeOfTheNewLayoutStopsARollbackUntilBothHaveIt` and `SearchAliasesIT.aRollbackLeavesAFieldBehindOnlyAsADetach` show it.

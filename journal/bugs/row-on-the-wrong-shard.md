@@ -23,8 +23,19 @@ In a split, a statement that misses both one-row short cuts runs one more query.
 - An SQL function that called `require_shard` is bound when it is made, and a rehearsal has no such mark, so every `plan` failed. It is PL/pgSQL now.
 - `SB400` tells an agent that its URL is wrong, which is an outage. So a routed write whose trigger misplaces a row gets `23514`.
 
+## A write between `adopt`'s check and its triggers
+A shard of several now reads its root table once more, after the triggers' transaction has committed, and only then reports its epoch. That transaction waited for every earlier writer, so nothing is missed.
+Until it passes the dataset stays in `adopting`, which no router serves. The row can be deleted or moved meanwhile, and `release` works. It costs `adopt` a second scan, and no second lock.
+A scan under the triggers' lock would have needed no further step, but would stop the writers for as long as it took.
+
 ## What is left
-No trigger sees the rows of a load with our triggers off, of an attached partition, or of a write between `adopt`'s check and its triggers. A later move's verification names them.
+No trigger sees the rows of a load with our triggers off, or of an attached partition. A later move's verification names them. These were weighed on paper:
+
+| Option | Why not |
+|---|---|
+| A check on the parent | `ATTACH PARTITION` fails unless the partition has it already, and it shows in every dump. |
+| An empty partial index whose condition fails for such a row | It does stop both, since indexes are kept with triggers off and built at an attach. But it costs each row a call, shows in every dump, and every comparison of definitions would have to know it. |
+| A scan when a look notices the load | It names the row sooner. The shard that is asked for that key still answers 404. |
 
 ## Test
 `OwnShardTest`.

@@ -18,6 +18,6 @@ The gate's name now says whether standbys were named when it was turned. A look 
 ## The check still fails
 With that seed on `293fa6ec`, the gate turned half a second after the standby was named, and **three reads on the port still showed two such commits,** up to 5 s later.
 The record does not say which reads were in blocks. Each of those two on the same client was followed by a pause of 0.3 or 0.4 s, as from a commit that waits until it is cancelled, so we take them for blocks.
-The check counts what a block reads at once, while the port makes only its commit wait. That may have been the first run's cause too. It is open: each read in a block would have to ask for doubted commits, where a server has standbys.
+The check counts what a block reads at once, while the port makes only its commit wait. That may have been the first run's cause too. [That is fixed now](block-showed-unconfirmed-commit.md).
 
 That run also failed on our first fix. It gave the gate a new random name, so the schemas after `rollback --all` were not those from before `start`. Now only the one digit changes, and changes back. The check has not run since.

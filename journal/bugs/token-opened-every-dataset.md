@@ -15,7 +15,10 @@ With nothing revoked a request pays no hash.
 A revocation list from the authority was the other choice. It needs `ca.key` for each revocation, and a file copied to every node.
 
 ## What is left
-Commands and applications get no list. Ratis's open connections are not closed.
+Commands and applications get no list. A client that could fetch one would have to fetch it from the very node that it doubts.
+
+Ratis's open connections were not closed at first. It shows us no connection, but each handshake gives `PeerTrust` its engine, and closing that ends them. `SecurityIT` holds one open across the revocation.
+That test then showed that a thief could still resume an earlier TLS session with Raft, which has no handshake. Netty has a kind of trust manager that is asked about those, and it changed nothing here. So `MemberCheck` asks at each call and message.
 
 ## Test
 `RollMembershipTest.aTokenThatListsDatasetsOpensOnlyTheirRecordsIndexesAndServices`, `TokensTest`, and two steps of `SecurityIT`, one of which holds a channel open across the revocation.

@@ -183,13 +183,25 @@ CREATE FUNCTION switchbackix_employees.batch_of_outbox(_layout bigint, _limit in
     AS $$
 DECLARE
   _ignored text := pg_advisory_xact_lock_shared(1398227457, 490336133);
-  _parts text[] := -- The parts of the outbox's first keys. _held has the key parts, epoch and counter of each entry whose document the courier has already.
+  _oldest xid8 := "switchbackix_employees".oldest_poster(_layout);
+  _entries "switchbackix_employees".outbox[] := ARRAY(SELECT t FROM "switchbackix_employees".outbox t WHERE layout + 0 = _layout AND poster >= _oldest ORDER BY poster LIMIT 2000);
+  _parts text[];
+BEGIN
+  IF cardinality(_entries) = 2000 THEN
+    _parts := -- The parts of the outbox's first keys. _held has the key parts, epoch and counter of each entry whose document the courier has already.
 ARRAY(SELECT unnest(ARRAY[k.k1::text]) FROM (
     SELECT DISTINCT k1 FROM "switchbackix_employees".outbox k
     WHERE layout = _layout AND ARRAY[k.k1::text, epoch::text, counter::text] COLLATE "C" NOT IN (
       SELECT _held[i:i + 1 + 1] FROM generate_series(1, cardinality(_held), 1 + 2) i)
     ORDER BY k1 LIMIT _limit) k);
-BEGIN
+  ELSIF cardinality(_entries) > 0 THEN
+    _parts := -- The parts of the outbox's first keys. _held has the key parts, epoch and counter of each entry whose document the courier has already.
+ARRAY(SELECT unnest(ARRAY[k.k1::text]) FROM (
+    SELECT DISTINCT k1 FROM unnest(_entries) k
+    WHERE layout = _layout AND ARRAY[k.k1::text, epoch::text, counter::text] COLLATE "C" NOT IN (
+      SELECT _held[i:i + 1 + 1] FROM generate_series(1, cardinality(_held), 1 + 2) i)
+    ORDER BY k1 LIMIT _limit) k);
+  END IF;
   IF _parts <> '{}' THEN
     RETURN QUERY SELECT * FROM "switchbackix_employees".batch_of_keys(_layout, _parts);
   END IF;
@@ -256,11 +268,21 @@ CREATE FUNCTION switchbackix_employees.clear(_layout bigint, _parts text[], _epo
     SET xmloption TO 'content'
     SET lock_timeout TO '2s'
     AS $$
+DECLARE
+  _ignored text := concat(set_config('synchronous_commit', 'off', true), pg_advisory_xact_lock_shared(1398227457, 490336133));
+  _oldest xid8 := "switchbackix_employees".oldest_poster(_layout);
+  _entries bigint;
+  _landed tid[];
 BEGIN
-  PERFORM set_config('synchronous_commit', 'off', true), pg_advisory_xact_lock_shared(1398227457, 490336133);
-  DELETE FROM "switchbackix_employees".outbox WHERE ctid = ANY (ARRAY(
-    SELECT e.ctid FROM unnest("switchbackfn_employees".keys_of(_parts), _epochs, _counters) k(k1, epoch, counter),
-      LATERAL (SELECT ctid FROM "switchbackix_employees".outbox t WHERE layout = _layout AND t."k1" = k.k1 AND (t.epoch, t.counter) <= (k.epoch, k.counter) OFFSET 0) e));
+  -- A full join can never be a nested loop.
+  SELECT count(DISTINCT t.place), array_agg(t.place) FILTER (WHERE (t.epoch, t.counter) <= (k.epoch, k.counter)) INTO _entries, _landed
+  FROM (SELECT t.ctid AS place, t.* FROM "switchbackix_employees".outbox t WHERE layout + 0 = _layout AND poster >= _oldest ORDER BY poster LIMIT 2000) t
+  FULL JOIN unnest("switchbackfn_employees".keys_of(_parts), _epochs, _counters) k(k1, epoch, counter) ON t."k1" = k.k1;
+  IF _entries = 2000 THEN
+    _landed := ARRAY(SELECT e.ctid FROM unnest("switchbackfn_employees".keys_of(_parts), _epochs, _counters) k(k1, epoch, counter),
+        LATERAL (SELECT ctid FROM "switchbackix_employees".outbox t WHERE layout = _layout AND t."k1" = k.k1 AND (t.epoch, t.counter) <= (k.epoch, k.counter) OFFSET 0) e);
+  END IF;
+  DELETE FROM "switchbackix_employees".outbox WHERE ctid = ANY (_landed);
 END $$;
 
 CREATE FUNCTION switchbackix_employees.cut_down(_entry switchbackix_employees.entry) RETURNS switchbackix_employees.entry
@@ -556,6 +578,21 @@ BEGIN
   WHERE reason IS NOT NULL AND EXISTS (SELECT FROM "switchbackix_employees".layouts WHERE layout = _layout)
   ON CONFLICT (layout, k1) DO UPDATE SET epoch = excluded.epoch, counter = excluded.counter, reason = excluded.reason
   WHERE (t.epoch, t.counter) < (excluded.epoch, excluded.counter);
+END $$;
+
+CREATE FUNCTION switchbackix_employees.oldest_poster(_layout bigint) RETURNS xid8
+    LANGUAGE plpgsql STABLE
+    AS $$
+DECLARE
+  _setting text := concat('switchback.oldest_poster_', ('"switchbackix_employees"' || '.outbox')::regclass::oid, '_', _layout);
+  _run text := (SELECT ' ' || token FROM "switchback_employees".boot);
+  _kept text := current_setting(_setting, true);
+  _oldest xid8 := CASE WHEN _kept = split_part(_kept, ' ', 1) || _run THEN split_part(_kept, ' ', 1) ELSE '0' END;
+BEGIN
+  _oldest := least(pg_snapshot_xmin(pg_current_snapshot()), (
+    SELECT poster FROM "switchbackix_employees".outbox WHERE layout + 0 = _layout AND poster >= _oldest ORDER BY poster LIMIT 1));
+  _kept := set_config(_setting, concat(_oldest, _run), false);
+  RETURN _oldest;
 END $$;
 
 CREATE FUNCTION switchbackix_employees.post() RETURNS trigger
@@ -979,7 +1016,8 @@ CREATE TABLE switchbackix_employees.outbox (
     layout bigint NOT NULL,
     k1 bigint,
     epoch bigint NOT NULL,
-    counter bigint NOT NULL
+    counter bigint NOT NULL,
+    poster xid8 DEFAULT pg_current_xact_id() NOT NULL
 )
 WITH (vacuum_truncate=off);
 
@@ -1049,6 +1087,8 @@ ALTER TABLE ONLY switchbackix_employees.ranges
     ADD CONSTRAINT ranges_pkey PRIMARY KEY (layout, id);
 
 CREATE INDEX outbox_layout_k1_idx ON switchbackix_employees.outbox USING btree (layout, k1);
+
+CREATE INDEX outbox_poster_idx ON switchbackix_employees.outbox USING btree (poster);
 
 CREATE CONSTRAINT TRIGGER post_late AFTER INSERT ON switchbackix_employees.late_posts DEFERRABLE INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION switchbackix_employees.post_late();
 

@@ -220,12 +220,32 @@ CREATE TYPE switchbackfn_leave_requests.step AS (
 	record text
 );
 
+CREATE TYPE switchbackfn_leave_requests.taken_steps AS (
+	keys switchbackfn_leave_requests.key[],
+	steps switchbackfn_leave_requests.step[],
+	packed switchbackfn_leave_requests.parcel
+);
+
 CREATE TYPE switchbackfn_leave_requests.tie AS (
 	id oid,
 	label text,
 	acts_on_delete boolean,
 	parent switchbackfn_leave_requests.counts,
 	child switchbackfn_leave_requests.counts
+);
+
+CREATE TYPE switchbackfn_leave_requests.unended AS (
+	link integer,
+	run bigint,
+	xid bigint,
+	state text,
+	millis bigint,
+	slot integer
+);
+
+CREATE TYPE switchbackfn_leave_requests.unplaced AS (
+	writer xid,
+	at tid
 );
 
 CREATE TYPE switchbackfn_leave_requests.written AS (
@@ -239,6 +259,25 @@ CREATE TYPE switchbackfn_leave_requests.written AS (
 	revision text
 );
 
+CREATE FUNCTION switchbacksql_leave_requests.meet_standbys() RETURNS boolean
+    LANGUAGE plpgsql
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    AS $$
+BEGIN
+  PERFORM "switchbacksql_leave_requests".before_commit();
+  IF current_setting('synchronous_commit') NOT IN ('off', 'local') THEN
+    RAISE INFO SQLSTATE 'SB009' USING MESSAGE = 'switchback: the server has synchronous standbys';
+  END IF;
+  RETURN true;
+END $$;
+
+CREATE DOMAIN switchbacksql_leave_requests.commit_check AS boolean
+	CONSTRAINT commit_check_check CHECK (
+CASE current_setting('synchronous_standby_names'::text)
+    WHEN ''::text THEN true
+    ELSE switchbacksql_leave_requests.meet_standbys()
+END);
+
 CREATE DOMAIN switchbacksql_leave_requests.latch AS boolean
 	CONSTRAINT latch CHECK (true);
 
@@ -251,7 +290,7 @@ END $$;
 
 CREATE FUNCTION switchback_leave_requests.is_at_home(token text) RETURNS boolean
     LANGUAGE sql STABLE
-    AS $$SELECT '"switchback_leave_requests".boot'::pg_catalog.regclass::pg_catalog.oid OPERATOR(pg_catalog.=) 17193::pg_catalog.oid AND token OPERATOR(pg_catalog.<>) '' AND pg_catalog.starts_with(pg_catalog.pg_relation_filepath("switchback_leave_requests".if_watched('"switchback_leave_requests".fences', 'xxx')), 'base/13573/') IS TRUE$$;
+    AS $$SELECT '"switchback_leave_requests".boot'::pg_catalog.regclass::pg_catalog.oid OPERATOR(pg_catalog.=) xxx::pg_catalog.oid AND token OPERATOR(pg_catalog.<>) '' AND pg_catalog.starts_with(pg_catalog.pg_relation_filepath("switchback_leave_requests".if_watched('"switchback_leave_requests".fences', 'xxx')), 'base/13573/') IS TRUE$$;
 
 CREATE FUNCTION switchback_leave_requests.is_watched_now(_fences regclass, _armed_by text) RETURNS boolean
     LANGUAGE plpgsql
@@ -473,6 +512,18 @@ END $$;
 CREATE FUNCTION switchbackfn_leave_requests.amendment() RETURNS integer
     LANGUAGE sql STABLE
     AS $$SELECT 0$$;
+
+CREATE FUNCTION switchbackfn_leave_requests.applications_objects() RETURNS TABLE(catalog oid, id oid)
+    LANGUAGE sql STABLE
+    AS $$
+  SELECT d.* FROM pg_namespace n,
+    LATERAL (SELECT classid, objid FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass AND refobjid = n.oid OFFSET 0) d
+  WHERE CASE WHEN starts_with(nspname, 'pg_') THEN n.oid = pg_my_temp_schema()
+             WHEN starts_with(nspname, 'switchback') THEN split_part(nspname, '_', 1) <> ALL (
+               '{switchback, switchbackfn, switchbackold, switchbacknew, switchbackix, switchbackmv, switchbackgate, switchbacksql}')
+               OR strpos(nspname, '_') = 0
+             ELSE nspname <> 'information_schema' END
+$$;
 
 CREATE FUNCTION switchbackfn_leave_requests.are_tried_again(_link integer, _keys switchbackfn_leave_requests.key[]) RETURNS boolean
     LANGUAGE plpgsql STABLE
@@ -712,7 +763,7 @@ BEGIN
       _last "switchbackfn_leave_requests".key :=
         (SELECT ROW(t."employee_id", t."id")::"switchbackfn_leave_requests".key FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[]) ORDER BY t."employee_id" DESC, t."id" DESC LIMIT 1);
     BEGIN
-      IF _open.id IS NOT NULL AND _last.k1 IS NOT NULL
+      IF _open.copied AND _last.k1 IS NOT NULL
          AND (_open.after IS NULL OR _last > ("switchbackfn_leave_requests".keys_of(_open.after))[1]) THEN
         UPDATE "switchbackmv_leave_requests".ranges SET upto = "switchbackfn_leave_requests".parts_of(_last) WHERE link = _link AND id = _open.id;
         INSERT INTO "switchbackmv_leave_requests".ranges (link, id, after, copied)
@@ -789,11 +840,32 @@ CREATE FUNCTION switchbackfn_leave_requests.behind_on(_link integer, _epoch bigi
     AS $$
 BEGIN
   PERFORM "switchbackfn_leave_requests".require_reconciling(_link, _epoch);
-  RETURN QUERY
-    SELECT "switchbackfn_leave_requests".parts_of(ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key)
-    FROM unnest(_parcel.keys::"switchbackfn_leave_requests".key[], _parcel.epochs::bigint[], _parcel.counters::bigint[]) k(k1, k2, epoch, counter)
-    WHERE NOT EXISTS (SELECT FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 AND (t.epoch, t.counter) >= (k.epoch, k.counter) OFFSET 0)
-      AND NOT "switchbackfn_leave_requests".is_spent(ROW(k."k1", k."k2"), k.epoch, k.counter) AND (0 * 1 + 0 / 1)::integer = _link;
+  RETURN QUERY SELECT * FROM "switchbackfn_leave_requests".lacking_among(_link, _parcel.keys, _parcel.epochs, _parcel.counters);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.beside_deposit(_link integer, _oldest xid8, _limit integer, OUT _large bigint[], OUT _keys switchbackfn_leave_requests.key[]) RETURNS record
+    LANGUAGE plpgsql STABLE
+    AS $$
+DECLARE
+  _deposited pg_snapshot := "switchbackfn_leave_requests".deposited(_link);
+  _poster xid8 := (SELECT poster FROM "switchbackmv_leave_requests".outbox WHERE poster >= _oldest AND _deposited IS NOT NULL ORDER BY poster LIMIT 1);
+  _small "switchbackfn_leave_requests".key[] := '{}';
+BEGIN
+  WHILE _poster IS NOT NULL LOOP
+    IF pg_visible_in_snapshot(_poster, _deposited) AND EXISTS (SELECT FROM "switchbackmv_leave_requests".outbox WHERE poster = _poster OFFSET _limit / 4) THEN
+      _large := _large || _poster::text::bigint;
+    ELSE
+      _small := _small || ARRAY(SELECT ROW(k1, k2)::"switchbackfn_leave_requests".key FROM "switchbackmv_leave_requests".outbox WHERE poster = _poster LIMIT _limit);
+      IF cardinality(_small) >= _limit THEN
+        RETURN;
+      END IF;
+    END IF;
+    _poster := (SELECT poster FROM "switchbackmv_leave_requests".outbox WHERE poster > _poster ORDER BY poster LIMIT 1);
+  END LOOP;
+  _small := ARRAY(SELECT DISTINCT unnest(_small) ORDER BY 1);
+  _keys := CASE WHEN _large IS NOT NULL AND "switchbackfn_leave_requests".parcelful(_small) IS NULL AND NOT EXISTS (
+    SELECT FROM unnest(_small) k, LATERAL (SELECT xid FROM "switchbackmv_leave_requests".outbox t WHERE link = _link AND t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) e
+    WHERE xid = ANY (_large)) THEN _small END;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.bind_guards() RETURNS void
@@ -832,6 +904,24 @@ BEGIN
   RETURN QUERY SELECT s.name, coalesce(r.start, s.start), s.most, s.n
   FROM unnest(ARRAY['public.leave_requests_id_seq']::text[], ARRAY[1000000001]::bigint[], ARRAY[9223372036854775807]::bigint[]) WITH ORDINALITY s(name, start, most, n)
     LEFT JOIN "switchbackmv_leave_requests".raised_blocks r ON r.name = s.name;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.bound_last_range(_link integer, _bounds json) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _last text[] := nullif(ARRAY(SELECT json_array_elements_text(_bounds -> -1)), '{}');
+  _open "switchbackmv_leave_requests".ranges;
+BEGIN
+  SELECT * INTO _open FROM "switchbackmv_leave_requests".ranges WHERE link = _link AND upto IS NULL AND NOT copied AND copied_to IS NULL FOR UPDATE;
+  IF NOT FOUND THEN
+    RETURN;
+  ELSIF _last IS NOT NULL AND (_open.after IS NULL OR "switchbackfn_leave_requests".key_of(_last) > "switchbackfn_leave_requests".key_of(_open.after)) THEN
+    UPDATE "switchbackmv_leave_requests".ranges SET upto = _last WHERE link = _link AND id = _open.id;
+    INSERT INTO "switchbackmv_leave_requests".ranges (link, id, after, copied) VALUES (_link, _open.id + 1, _last, true);
+  ELSE
+    UPDATE "switchbackmv_leave_requests".ranges SET copied = true WHERE link = _link AND id = _open.id;
+  END IF;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.break_journal(_link integer) RETURNS void
@@ -900,7 +990,11 @@ DECLARE
   _ignored text;
 BEGIN
   IF _being_put IS NOT NULL THEN
-    IF EXISTS (SELECT unnest(_keys) EXCEPT SELECT unnest(_being_put::"switchbackfn_leave_requests".key[])) THEN
+    -- No setting could list the records of move_parts.sql. They are those whose versions this transaction has written.
+    IF (CASE _being_put WHEN 'versioned' THEN EXISTS (
+          SELECT FROM unnest(_keys) k
+          WHERE (SELECT "switchbackfn_leave_requests".is_own_row(xmin) FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2) IS NOT TRUE)
+        ELSE EXISTS (SELECT unnest(_keys) EXCEPT SELECT unnest(nullif(_being_put, 'versioned')::"switchbackfn_leave_requests".key[])) END) THEN
       -- store_mending catches the keys, which must reach no log.
       RAISE restrict_violation USING MESSAGE = 'a foreign key''s action or a trigger would change another record, in one store only',
         DATATYPE = CASE WHEN current_setting('switchback.parking_1038803020', true) = 'on' THEN _keys::text ELSE '' END;
@@ -1435,6 +1529,7 @@ BEGIN
                       SELECT ROW(r.*)::"switchbackfn_leave_requests".record FROM unnest(_records) r WHERE (r."employee_id", r."id") NOT IN (TABLE held));
   END IF;
   _expected := cardinality(_held) + cardinality(_versions);
+  PERFORM "switchbackfn_leave_requests".drop_preloaded(_link, _range, _after, _upto, _held, _passed);
 
   -- A hold point: whoever has this lock stops the copy between its read and its write.
   PERFORM set_config('lock_timeout', '1min', true), pg_advisory_xact_lock_shared(1398227458, 1038803020), set_config('lock_timeout', '10ms', true);
@@ -1576,7 +1671,10 @@ CREATE FUNCTION switchbackfn_leave_requests.count_up(_counter regclass, _by bigi
 DECLARE
   _reached bigint;
 BEGIN
-  PERFORM pg_advisory_xact_lock(1398227473, _counter::integer);
+  FOR _tries IN 1 .. 100 LOOP
+    EXIT WHEN pg_try_advisory_xact_lock(1398227473, _counter::integer);
+    PERFORM CASE WHEN _tries < 100 THEN pg_sleep(0.001) ELSE pg_advisory_xact_lock(1398227473, _counter::integer) END;
+  END LOOP;
   _reached := setval(_counter, coalesce(pg_sequence_last_value(_counter), 0) + _by);
   RAISE SQLSTATE 'SB000';
 EXCEPTION WHEN SQLSTATE 'SB000' THEN
@@ -1673,6 +1771,19 @@ BEGIN
 CASE WHEN current_setting('client_min_messages') = 'error' THEN set_config('client_min_messages', 'warning', false) END;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.defer_again() RETURNS trigger
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _triggers text := current_setting('switchback.firing', true);
+BEGIN
+  IF strpos(_triggers, '.') > 0 THEN
+    EXECUTE format('SET CONSTRAINTS %s DEFERRED', _triggers);
+    PERFORM set_config('switchback.firing', "switchbackfn_leave_requests".queue_head()::text, true);
+  END IF;
+  RETURN NULL;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.deferred_triggers() RETURNS text
     LANGUAGE plpgsql STABLE
     AS $$
@@ -1683,6 +1794,20 @@ BEGIN
             has_schema_privilege(connamespace, 'USAGE') AND NOT pg_is_other_temp_schema(connamespace)
             AND (SELECT bool_and(pronamespace::regnamespace::text !~ '^"?switchback[a-z]*_') FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid WHERE tgconstraint = k.oid)
             AND (SELECT bool_and(condeferrable) FROM pg_constraint WHERE (conname, connamespace) = (k.conname, k.connamespace)) END);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.defers_now() RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RETURN (SELECT "switchbackfn_leave_requests".deferred_triggers() IS NOT NULL);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.defers_when_planned() RETURNS boolean
+    LANGUAGE plpgsql IMMUTABLE
+    AS $$
+BEGIN
+  RETURN "switchbackfn_leave_requests".defers_now();
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.deposited(_link integer) RETURNS pg_snapshot
@@ -1796,7 +1921,10 @@ CREATE FUNCTION switchbackfn_leave_requests.divide(_link integer, _epoch bigint,
     AS $$
 BEGIN
   PERFORM FROM "switchbackmv_leave_requests".links WHERE link = _link AND readmit = _epoch FOR NO KEY UPDATE;
-  IF NOT FOUND OR EXISTS (SELECT FROM "switchbackmv_leave_requests".ranges WHERE link = _link) THEN
+  IF NOT FOUND THEN
+    RETURN;
+  ELSIF EXISTS (SELECT FROM "switchbackmv_leave_requests".ranges WHERE link = _link) THEN
+    PERFORM "switchbackfn_leave_requests".bound_last_range(_link, _bounds);
     RETURN;
   END IF;
   -- Whatever lies past the last bound was written since mirroring began, so that range needs no copy.
@@ -1805,6 +1933,35 @@ BEGIN
   FROM (SELECT n, nullif(ARRAY(SELECT json_array_elements_text(_bounds -> n - 1)), '{}') AS bound
         FROM generate_series(1, json_array_length(_bounds) + 1) n) b;
   UPDATE "switchbackmv_leave_requests".links SET total_records = _records WHERE link = _link;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.divide_to_preload(_link integer, _readmit bigint, _records bigint, _bounds json) RETURNS void
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    AS $$
+BEGIN
+  PERFORM FROM "switchbackmv_leave_requests".links WHERE link = _link AND readmit = _readmit AND reconciling FOR NO KEY UPDATE;
+  IF FOUND AND NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".ranges WHERE link = _link) THEN
+    PERFORM "switchbackfn_leave_requests".divide(_link, _readmit, _records, _bounds);
+    UPDATE "switchbackmv_leave_requests".ranges SET copied = false, loaded = upto IS NULL WHERE link = _link;
+  END IF;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.doubt_refreshes(_epoch bigint) RETURNS void
@@ -1911,6 +2068,26 @@ EXCEPTION WHEN lock_not_available OR object_in_use THEN
   RETURN false;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.drop_preloaded(_link integer, _range integer, _after switchbackfn_leave_requests.key, _upto switchbackfn_leave_requests.key, _held switchbackfn_leave_requests.item[], _passed integer) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+#variable_conflict use_column
+BEGIN
+  -- The preload has counted these records already.
+  UPDATE "switchbackmv_leave_requests".ranges SET loaded_under = NULL, copied_records = copied_records - _passed
+  WHERE link = _link AND id = _range AND loaded_to IS NOT NULL AND (_after.k1 IS NULL OR _after < "switchbackfn_leave_requests".key_of(loaded_to));
+  IF FOUND THEN
+    PERFORM "switchbackfn_leave_requests".vacate(ARRAY(
+      SELECT ROW(k.*)::"switchbackfn_leave_requests".key FROM unnest("switchbackfn_leave_requests".keys_between(_after, _upto, NULL)) k WHERE (0 * 1 + 0 / 1)::integer = _link
+      EXCEPT SELECT key FROM unnest(_held)));
+    DELETE FROM "switchbackmv_leave_requests".preloaded WHERE ctid = ANY (ARRAY(-- One branch for each mix of finite and infinite bounds, because an OR would keep the index from being used.
+(SELECT t.ctid FROM "switchbackmv_leave_requests".preloaded t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."k1", t."k2") > (_after."k1", _after."k2") AND (t."k1", t."k2") <= (_upto."k1", _upto."k2")  AND link = _link)
+UNION ALL (SELECT t.ctid FROM "switchbackmv_leave_requests".preloaded t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."k1", t."k2") > (_after."k1", _after."k2")  AND link = _link)
+UNION ALL (SELECT t.ctid FROM "switchbackmv_leave_requests".preloaded t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."k1", t."k2") <= (_upto."k1", _upto."k2")  AND link = _link)
+UNION ALL (SELECT t.ctid FROM "switchbackmv_leave_requests".preloaded t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL  AND link = _link)));
+  END IF;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.each_shown() RETURNS text
     LANGUAGE plpgsql STABLE
     AS $_$
@@ -1928,6 +2105,8 @@ CREATE FUNCTION switchbackfn_leave_requests.empty_slots(_link integer) RETURNS v
 DECLARE
   _held record;
 BEGIN
+  -- It may come from a dump of a server that had given out more.
+  PERFORM setval('"switchbackfn_leave_requests".whole_below', 0);
   PERFORM nextval('"switchbackmv_leave_requests".gaps') FROM "switchbackfn_leave_requests".slots_of(_link) WHERE "switchbackfn_leave_requests".is_lost(xid);
   FOR _held IN SELECT * FROM "switchbackfn_leave_requests".slots_of(_link) WHERE xid > 0 AND "switchbackfn_leave_requests".status_of(xid) <> 'committed' LOOP
     PERFORM pg_advisory_xact_lock(1398227473, "switchbackfn_leave_requests".slot(_held.number)::integer);
@@ -2187,6 +2366,13 @@ EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_v
   RETURN NEW;
 END $_$;
 
+CREATE FUNCTION switchbackfn_leave_requests.find_slots() RETURNS oid[]
+    LANGUAGE plpgsql IMMUTABLE
+    AS $$
+BEGIN
+  RETURN ARRAY(SELECT to_regclass(concat('"switchbackmv_leave_requests"', '.slot_', n))::oid FROM generate_series(0, 256) n);
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.fingerprint() RETURNS text
     LANGUAGE plpgsql STABLE
     AS $$
@@ -2242,12 +2428,26 @@ DECLARE
        CASE WHEN "switchbackfn_leave_requests".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', "switchbackfn_leave_requests".own_style('IntervalStyle'), true) END,
        CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_leave_requests".own_style('bytea_output'), true) END);
 BEGIN
-  _ignored := "switchbackfn_leave_requests".fire_now(_triggers);
-  EXECUTE format('SET CONSTRAINTS %s DEFERRED', _triggers);
+  _ignored := "switchbackfn_leave_requests".fire_in_rounds(_triggers);
   _ignored := concat(CASE WHEN "switchback_leave_requests".zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END,
        set_config('DateStyle', 'ISO, YMD', true),
        CASE WHEN "switchbackfn_leave_requests".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', 'postgres', true) END,
        CASE WHEN "switchbackfn_leave_requests".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', 'hex', true) END);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.fire_in_rounds(_triggers text) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  -- Measured, since an audit may have put a trigger on our table. So there is a head even if the write found no trigger to queue one for.
+  _first bigint := "switchbackfn_leave_requests".queue_head();
+  _commands_of_a_head bigint := "switchbackfn_leave_requests".queue_head() - _first;
+BEGIN
+  LOOP
+    PERFORM set_config('switchback.firing', _triggers, true);
+    EXECUTE format('SET CONSTRAINTS %s.switchback_head, %s IMMEDIATE', '"switchbackfn_leave_requests"', _triggers);
+    EXIT WHEN "switchbackfn_leave_requests".queue_head() - current_setting('switchback.firing')::bigint <= _commands_of_a_head;
+  END LOOP;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.fire_now(_constraints text) RETURNS void
@@ -2527,13 +2727,14 @@ CREATE FUNCTION switchbackfn_leave_requests.give_up_idle_slots() RETURNS void
     AS $$
 DECLARE
   _count integer := "switchbackfn_leave_requests".in_slot(0);
+  _given bigint := "switchbackfn_leave_requests".given_xids();
   _wanted integer := 2;
 BEGIN
   IF _count <= 2 * _wanted OR current_setting('transaction_read_only')::boolean THEN
     RETURN;
   END IF;
   SELECT _wanted + coalesce(max(n), 0) INTO _wanted FROM generate_series(1, _count) n, "switchbackfn_leave_requests".xid_in("switchbackfn_leave_requests".in_slot(n)) xid
-  WHERE xid <> 0 AND ("switchbackfn_leave_requests".status_of(abs(xid)) = 'in progress' OR "switchbackfn_leave_requests".is_lost(xid));
+  WHERE xid <> 0 AND "switchbackfn_leave_requests".status_of(abs(xid), _given) IN ('in progress', CASE WHEN xid > 0 THEN 'aborted' END);
   IF _count <= 2 * _wanted OR NOT pg_try_advisory_xact_lock(1398227473, "switchbackfn_leave_requests".slot(0)::integer) THEN
     RETURN;
   END IF;
@@ -2560,6 +2761,12 @@ BEGIN
   END IF;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.given_xids() RETURNS bigint
+    LANGUAGE sql STABLE
+    AS $$
+  SELECT pg_snapshot_xmax(pg_current_snapshot())::text::bigint
+$$;
+
 CREATE FUNCTION switchbackfn_leave_requests.grant_offer(_offer text) RETURNS void
     LANGUAGE plpgsql
     SET lock_timeout TO '2s'
@@ -2572,6 +2779,20 @@ BEGIN
   UPDATE "switchbackmv_leave_requests".drawing SET round = -_noted.report[2][1], high = _noted.high, granted_at = clock_timestamp(),
     low = ARRAY(SELECT coalesce(offered, kept) FROM unnest(_noted.low, low) s(offered, kept))
   WHERE (round >= -_noted.report[2][1]) IS NOT TRUE;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.guard_commit() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_cursors WHERE name = 'switchback_unsealed_1038803020') THEN
+    -- A procedure that runs in no block could close the cursor and commit. The port's blocks hold the gate.
+    -- It also says so, which spares a look at every lock of the server's.
+    IF "switchbackfn_leave_requests".is_port() AND current_setting('switchback.at_gate', true) IS DISTINCT FROM 'on' AND NOT "switchbackfn_leave_requests".holds_gate() THEN
+      PERFORM "switchbackfn_leave_requests".refuse_unsealed();
+    END IF;
+    EXECUTE format('DECLARE %I CURSOR WITH HOLD FOR SELECT %s.refuse_unsealed()', 'switchback_unsealed_1038803020', '"switchbackfn_leave_requests"');
+  END IF;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.hand_over(k switchbackfn_leave_requests.key, r switchbackfn_leave_requests.record) RETURNS text[]
@@ -2624,7 +2845,7 @@ CREATE FUNCTION switchbackfn_leave_requests.has_copied(k switchbackfn_leave_requ
     LANGUAGE plpgsql STABLE
     AS $$
 BEGIN
-  RETURN (SELECT bool_and(copied OR k > "switchbackfn_leave_requests".key_of(upto) OR (coalesce(copied_to, after) IS NOT NULL AND k <= "switchbackfn_leave_requests".key_of(coalesce(copied_to, after))))
+  RETURN (SELECT bool_and(copied OR (upto IS NOT NULL AND k > "switchbackfn_leave_requests".key_of(upto)) OR (coalesce(copied_to, after) IS NOT NULL AND k <= "switchbackfn_leave_requests".key_of(coalesce(copied_to, after))))
           FROM "switchbackmv_leave_requests".ranges WHERE link = (0 * 1 + 0 / 1)::integer) IS TRUE;
 END $$;
 
@@ -2657,13 +2878,6 @@ BEGIN
       AND tginitdeferred AND tgconstrrelid <> 0 AND coalesce(pg_partition_root(tgconstrrelid), tgconstrrelid) <> ALL (_tables));
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.has_its_share(_link integer) RETURNS boolean
-    LANGUAGE plpgsql
-    AS $$
-BEGIN
-  RETURN (SELECT count(*) FROM "switchbackfn_leave_requests".slots_of(_link) WHERE "switchbackfn_leave_requests".status_of(abs(xid)) = 'in progress') >= 64;
-END $$;
-
 CREATE FUNCTION switchbackfn_leave_requests.has_left_keys() RETURNS boolean
     LANGUAGE sql STABLE
     AS $$SELECT false$$;
@@ -2687,25 +2901,36 @@ CREATE FUNCTION switchbackfn_leave_requests.has_only_written() RETURNS boolean
     LANGUAGE plpgsql
     AS $$
 DECLARE
-  _ours oid[];
+  _written oid[];
+  _functions oid[];
+  _has_rules boolean;
+  _is_checked boolean;
 BEGIN
-  IF current_setting('switchback.only_writes', true) IS DISTINCT FROM 'on' THEN
+  SELECT array_agg(id) FILTER (WHERE catalog = 'pg_class'::regclass AND "switchbackfn_leave_requests".has_changed_rows(id)),
+         array_agg(id) FILTER (WHERE catalog = 'pg_proc'::regclass),
+         bool_or(catalog = 'pg_class'::regclass AND EXISTS (
+           SELECT FROM pg_rewrite WHERE ev_class = id AND strpos(concat(ev_qual, ev_action), ':hasForUpdate true') > 0 OFFSET 0))
+  INTO _written, _functions, _has_rules FROM "switchbackfn_leave_requests".applications_objects();
+  SELECT bool_or(k.conrelid = tgrelid AND pg_stat_get_xact_tuples_inserted(tgrelid) > 0) INTO _is_checked
+  FROM unnest(_written) id, LATERAL (SELECT * FROM pg_trigger WHERE tgrelid = id AND tgconstrrelid <> 0 OFFSET 0) t,
+    LATERAL (SELECT conrelid FROM pg_constraint WHERE oid = tgconstraint AND contype = 'f' OFFSET 0) k
+  WHERE EXISTS (SELECT FROM pg_class c WHERE c.oid = tgconstrrelid AND (relkind <> 'r' OR pg_stat_get_xact_numscans(c.oid) > 0 OR EXISTS (
+    SELECT FROM pg_index WHERE indrelid = c.oid AND pg_stat_get_xact_numscans(indexrelid) > 0 OFFSET 0)) OFFSET 0);
+  IF _is_checked THEN
     RETURN false;
+  ELSIF NOT _is_checked OR _has_rules OR current_setting('switchback.only_writes', true) IS DISTINCT FROM 'on' THEN
+    RETURN NULL;
   END IF;
-  _ours := ARRAY(SELECT oid FROM pg_namespace WHERE nspname >= 'switchback' AND nspname < 'switchbacl' AND nspname ~ '^switchback[a-z]*_');
-  RETURN NOT EXISTS (
-    SELECT FROM pg_constraint
-    WHERE oid >= 16384 AND contype = 'f' AND connamespace <> ALL (_ours) AND ("switchbackfn_leave_requests".has_changed_rows(conrelid) OR "switchbackfn_leave_requests".has_changed_rows(confrelid))
-    UNION ALL
+  RETURN nullif(NOT EXISTS (
     -- No other kind of function may lock.
-    SELECT FROM pg_proc p WHERE oid >= 16384 AND provolatile = 'v' AND CASE WHEN pronamespace <> ALL (_ours) THEN
+    SELECT FROM pg_proc p WHERE oid = ANY (_functions) AND CASE WHEN provolatile = 'v' THEN
       prolang NOT IN (SELECT oid FROM pg_language WHERE lanname IN ('sql', 'plpgsql'))
       OR coalesce(pg_get_function_sqlbody(p.oid), prosrc) ~* '[[:<:]](lock|execute|share)[[:>:]]|[[:<:]]for[[:>:]][^;]*update' END
     UNION ALL
-    SELECT FROM pg_rewrite WHERE oid >= 16384 AND CASE WHEN (SELECT relnamespace FROM pg_class c WHERE c.oid = ev_class) <> ALL (_ours)
-      THEN strpos(concat(ev_qual, ev_action), ':hasForUpdate true') > 0 END
+    -- Nothing depends on that schema.
+    SELECT FROM pg_extension WHERE oid >= 16384 AND extnamespace = 'pg_catalog'::regnamespace
     UNION ALL
-    SELECT FROM pg_policy WHERE oid >= 16384 AND strpos(concat(polqual, polwithcheck), ':hasForUpdate true') > 0);
+    SELECT FROM pg_policy WHERE oid >= 16384 AND strpos(concat(polqual, polwithcheck), ':hasForUpdate true') > 0), false);
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.has_orphan(_link integer) RETURNS boolean
@@ -2717,6 +2942,11 @@ DECLARE
   _lost boolean := false;
   _preparing boolean := false;
 BEGIN
+  IF "switchbackfn_leave_requests".none_is_lost() THEN
+    IF NOT EXISTS (SELECT FROM pg_prepared_xact() WHERE starts_with(gid, concat('switchback:leave_requests:', _link, ':'))) THEN
+      RETURN false;
+    END IF;
+  END IF;
   FOR _number IN 1 .. "switchbackfn_leave_requests".in_slot(0) LOOP
     _entry := "switchbackfn_leave_requests".in_slot(_number);
     CONTINUE WHEN "switchbackfn_leave_requests".link_in(_entry) <> _link;
@@ -2724,12 +2954,12 @@ BEGIN
     IF "switchbackfn_leave_requests".keeps_locks(_entry) THEN
       _lost := _lost OR "switchbackfn_leave_requests".status_of(_xid) IN ('in progress', 'aborted') IS TRUE;
     -- None from there on has ended. One from before a dump may not even have begun, and is an error to ask about.
-    ELSIF abs(_xid) >= pg_snapshot_xmax(pg_current_snapshot())::text::bigint THEN
+    ELSIF abs(_xid) >= "switchbackfn_leave_requests".given_xids() THEN
       _preparing := _preparing OR _xid < 0;
     ELSIF _xid < 0 THEN
       _preparing := _preparing OR pg_xact_status((-_xid)::text::xid8) IS NOT DISTINCT FROM 'in progress';
     ELSE
-      _lost := _lost OR "switchbackfn_leave_requests".is_lost(_xid);
+      _lost := _lost OR _xid > 0 AND pg_xact_status(_xid::text::xid8) IS NOT DISTINCT FROM 'aborted';
     END IF;
   END LOOP;
   IF NOT (_lost OR _preparing) THEN
@@ -2878,6 +3108,16 @@ BEGIN
   RETURN CASE WHEN _used = '{}' THEN false ELSE "switchbackfn_leave_requests".has_untold(_used, _has_written) END;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.has_used_any(_relations oid[]) RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RETURN NOT current_setting('track_counts')::boolean
+      OR EXISTS (SELECT FROM unnest(_relations) id WHERE pg_stat_get_xact_numscans(id) > 0)
+      OR EXISTS (SELECT FROM pg_lock_status()
+                 WHERE pid = pg_backend_pid() AND locktype = 'relation' AND mode <> 'SIReadLock' AND relation = ANY (_relations));
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.has_used_unsettled_rows(_links integer[]) RETURNS boolean
     LANGUAGE plpgsql
     SET search_path TO '$user', 'public', 'pg_temp'
@@ -2971,6 +3211,18 @@ BEGIN
   RETURN ARRAY(SELECT (SELECT true FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE t."employee_id" = k.k1 AND t."id" = k.k2 AND "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) IS NOT NULL FROM unnest(_keys) k);
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.head_deferred_triggers() RETURNS text
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _triggers text := "switchbackfn_leave_requests".deferred_triggers();
+BEGIN
+  IF _triggers IS NOT NULL THEN
+    PERFORM "switchbackfn_leave_requests".queue_head();
+  END IF;
+  RETURN _triggers;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.hear_of_updates(_relations oid[]) RETURNS boolean
     LANGUAGE sql STABLE
     AS $$
@@ -2980,7 +3232,7 @@ $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.held_loads() RETURNS text[]
     LANGUAGE sql STABLE
-    AS $$SELECT CASE WHEN pg_catalog.pg_backend_pid() IS NOT NULL THEN "switchbackfn_leave_requests".held_loads_when_planned() ELSE ARRAY[pg_catalog.cardinality(ARRAY[pg_catalog.pg_backend_pid()::pg_catalog.regclass, '17147'::pg_catalog.regclass])::pg_catalog.text] END$$;
+    AS $$SELECT CASE WHEN pg_catalog.pg_backend_pid() IS NOT NULL THEN "switchbackfn_leave_requests".held_loads_when_planned() ELSE ARRAY[pg_catalog.cardinality(ARRAY[pg_catalog.pg_backend_pid()::pg_catalog.regclass, 'xxx'::pg_catalog.regclass])::pg_catalog.text] END$$;
 
 CREATE FUNCTION switchbackfn_leave_requests.held_loads_now() RETURNS text[]
     LANGUAGE plpgsql
@@ -3071,15 +3323,7 @@ BEGIN
     _ignored := "switchbackfn_leave_requests".keep_to_link(_link);
   END LOOP;
   IF _link IS NOT NULL AND coalesce(current_setting('switchback.held_1038803020', true), '') = '' THEN
-    IF NOT EXISTS (SELECT FROM pg_cursors WHERE name = 'switchback_unsealed_1038803020') THEN
-      -- A procedure that runs in no block could close the cursor and commit. The port's blocks hold the gate.
-      -- It also says so, which spares a look at every lock of the server's.
-      IF "switchbackfn_leave_requests".is_port() AND current_setting('switchback.at_gate', true) IS DISTINCT FROM 'on'
-         AND NOT "switchbackfn_leave_requests".holds_gate() THEN
-        _ignored := "switchbackfn_leave_requests".refuse_unsealed();
-      END IF;
-      EXECUTE format('DECLARE %I CURSOR WITH HOLD FOR SELECT %s.refuse_unsealed()', 'switchback_unsealed_1038803020', '"switchbackfn_leave_requests"');
-    END IF;
+    _ignored := "switchbackfn_leave_requests".guard_commit();
   END IF;
 END $$;
 
@@ -3211,30 +3455,36 @@ BEGIN
     AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = to_regclass(_name)) THEN to_regclass(_name) END;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.in_flight(_link integer) RETURNS TABLE(run bigint, xid bigint, state text, millis bigint, slot integer)
+CREATE FUNCTION switchbackfn_leave_requests.in_flight(_links integer[]) RETURNS SETOF switchbackfn_leave_requests.unended
     LANGUAGE plpgsql
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET jit TO 'off'
     AS $$
 DECLARE
-  _run bigint;
-  _reconciling boolean;
-  _numbers integer[];
-  _keeping boolean[];
-  _xids bigint[];
+  _served "switchbackmv_leave_requests".links[] := ARRAY(
+    SELECT l FROM "switchbackmv_leave_requests".links l WHERE link = ANY (_links) AND NOT reconciling
+      AND EXISTS (SELECT FROM "switchbackfn_leave_requests".valid_fences f WHERE f.link = l.link AND NOT alone OFFSET 0));
+  _given bigint := "switchbackfn_leave_requests".given_xids();
+  _slotted "switchbackfn_leave_requests".unended[];
+  _gids text[];
 BEGIN
-  SELECT admitted_at, reconciling INTO _run, _reconciling FROM "switchbackmv_leave_requests".links
-  WHERE link = _link AND EXISTS (SELECT FROM "switchbackfn_leave_requests".valid_fences WHERE link = _link AND NOT alone);
-  IF NOT _reconciling THEN
-    SELECT array_agg(s.number), array_agg(s.xid), array_agg(s.keeps_locks) INTO _numbers, _xids, _keeping FROM "switchbackfn_leave_requests".slots_of(_link) s;
-  END IF;
+  _slotted := ARRAY(
+    WITH slotted AS MATERIALIZED (
+      SELECT n, entry, xid, "switchbackfn_leave_requests".status_of(abs(xid), _given) AS status
+      FROM generate_series(1, "switchbackfn_leave_requests".in_slot(0)::integer) n, "switchbackfn_leave_requests".in_slot(n) entry, "switchbackfn_leave_requests".xid_in(entry) xid
+      WHERE entry <> 0 AND "switchbackfn_leave_requests".link_in(entry) = ANY (_links))
+    SELECT ROW(l.link, l.admitted_at, abs(s.xid), CASE WHEN status = 'aborted' OR "switchbackfn_leave_requests".keeps_locks(entry) THEN 'LOST' ELSE 'OPEN' END, 0, n)::"switchbackfn_leave_requests".unended
+    FROM slotted s JOIN unnest(_served) l ON l.link = "switchbackfn_leave_requests".link_in(entry)
+    WHERE status = 'in progress' OR status = 'aborted' AND s.xid > 0 ORDER BY n);
+  _gids := ARRAY(SELECT gid FROM pg_prepared_xact() WHERE starts_with(gid, 'switchback:leave_requests:'));
   RETURN QUERY
-    WITH prepared AS (SELECT * FROM "switchbackfn_leave_requests".prepared(_link)),
-    slotted AS MATERIALIZED (
-      SELECT s.*, "switchbackfn_leave_requests".status_of(abs(s.xid)) AS status FROM unnest(_xids, _numbers, _keeping) s(xid, n, keeps_locks))
-    SELECT p.run, p.xid, 'PREPARED', p.millis, 0 FROM prepared p
+    WITH prepared AS (
+      SELECT link, p.* FROM (SELECT link FROM unnest(_links) link
+                             WHERE EXISTS (SELECT FROM unnest(_gids) gid WHERE starts_with(gid, concat('switchback:leave_requests:', link, ':'))) OFFSET 0) l,
+        "switchbackfn_leave_requests".prepared(link) p)
+    SELECT p.link, p.run, p.xid, 'PREPARED', p.millis, 0 FROM prepared p
     UNION ALL
-    SELECT _run, abs(s.xid), CASE WHEN status = 'aborted' OR s.keeps_locks THEN 'LOST' ELSE 'OPEN' END, 0, n FROM slotted s
-    WHERE (status = 'in progress' OR status = 'aborted' AND s.xid > 0)
-      AND NOT EXISTS (SELECT FROM prepared p WHERE (p.run, p.xid) = (_run, abs(s.xid)));
+    SELECT * FROM unnest(_slotted) s WHERE NOT EXISTS (SELECT FROM prepared p WHERE (p.link, p.run, p.xid) = (s.link, s.run, s.xid));
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.in_slot(_number integer) RETURNS bigint
@@ -3611,8 +3861,10 @@ BEGIN
   IF (pg_sequence_last_value(_slot) > 0) IS NOT TRUE THEN
     RETURN;
   END IF;
-  PERFORM setval(_slot, pg_sequence_last_value(_slot) | 2);
-  WHILE clock_timestamp() < statement_timestamp() + interval '15 min' AND NOT EXISTS (
+  PERFORM pg_advisory_xact_lock_shared(1398227473, '"switchbackfn_leave_requests".whole_below'::regclass::integer);
+  PERFORM setval('"switchbackfn_leave_requests".whole_below', 0), setval(_slot, pg_sequence_last_value(_slot) | 2);
+  WHILE clock_timestamp() < statement_timestamp() + interval '15 min'
+    AND (pg_sequence_last_value('"switchbackfn_leave_requests".wanted_at') BETWEEN "switchbackfn_leave_requests".micros(now()) AND "switchbackfn_leave_requests".micros(clock_timestamp())) IS NOT TRUE AND NOT EXISTS (
     SELECT FROM pg_locks l
     WHERE NOT granted AND locktype NOT IN ('transactionid', 'tuple') AND (locktype <> 'advisory' OR (CASE l.objsubid WHEN 2 THEN l.classid::bigint >> 8 = 1398227473 >> 8 ELSE l.classid::bigint = 4461624999284310016::bigint >> 32 END))
       AND pg_backend_pid() = ANY (pg_blocking_pids(pid)))
@@ -3786,6 +4038,36 @@ BEGIN
   RETURN _parcel;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.lacking_among(_link integer, _keys text, _epochs text, _counters text) RETURNS SETOF text[]
+    LANGUAGE plpgsql STABLE
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    SET lock_timeout TO '2s'
+    AS $$
+BEGIN
+  RETURN QUERY
+    SELECT "switchbackfn_leave_requests".parts_of(ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key)
+    FROM unnest(_keys::"switchbackfn_leave_requests".key[], _epochs::bigint[], _counters::bigint[]) k(k1, k2, epoch, counter)
+    WHERE NOT EXISTS (SELECT FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 AND (t.epoch, t.counter) >= (k.epoch, k.counter) OFFSET 0)
+      AND NOT "switchbackfn_leave_requests".is_spent(ROW(k."k1", k."k2"), k.epoch, k.counter) AND (0 * 1 + 0 / 1)::integer = _link;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.lacks_part(_part jsonb) RETURNS boolean
     LANGUAGE plpgsql STABLE
     SET search_path TO '$user', 'public', 'pg_temp'
@@ -3882,7 +4164,7 @@ BEGIN
     BEGIN
       _ignored := "switchbackfn_leave_requests".lock_link(_link);
       _ignored := set_config('lock_timeout', CASE WHEN false THEN '500ms' ELSE '1ms' END, true);
-      doubt := "switchbackfn_leave_requests".store_newer(_link, _parcel);
+      doubt := CASE WHEN NOT false THEN "switchbackfn_leave_requests".store_newer(_link, _parcel) END;
       _ignored := set_config('lock_timeout', '2s', true);
       EXIT;
     EXCEPTION WHEN lock_not_available THEN
@@ -4058,6 +4340,9 @@ BEGIN
   IF _xid OPERATOR(pg_catalog.=) 0 THEN
     _ignored := pg_catalog.concat(pg_catalog.set_config('lock_timeout', '500ms', true), "switchbackfn_leave_requests".land_numbers(_link, _parcel), -- An expression for the end of a call that fires the user's triggers, which may have hidden the server's warnings.
 CASE WHEN current_setting('client_min_messages') = 'error' THEN set_config('client_min_messages', 'warning', false) END);
+    RETURN NULL;
+  ELSIF _xid OPERATOR(pg_catalog.<) 0 THEN
+    _ignored := pg_catalog.concat(pg_catalog.set_config('synchronous_commit', 'off', true), "switchbackfn_leave_requests".keep_part(_parcel));
     RETURN NULL;
   END IF;
   IF (CASE WHEN _parcel.units IS NULL THEN "switchbackfn_leave_requests".land_lone(_link, _parcel) END) IS NOT TRUE THEN
@@ -4532,7 +4817,7 @@ CREATE FUNCTION switchbackfn_leave_requests.lock_fences(_wait_ms integer) RETURN
     AS $$
 BEGIN
   PERFORM set_config('lock_timeout', _wait_ms::text, true), pg_advisory_xact_lock_shared(1398227457, 1038803020);
-  PERFORM "switchbackfn_leave_requests".lock_gate(), "switchbackfn_leave_requests".lock_writers(_wait_ms), "switchbackfn_leave_requests".turn_gate();
+  PERFORM "switchbackfn_leave_requests".note_wanted(), "switchbackfn_leave_requests".lock_gate(), "switchbackfn_leave_requests".require_no_deploy(), "switchbackfn_leave_requests".lock_writers(_wait_ms), "switchbackfn_leave_requests".turn_gate();
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.lock_gate() RETURNS void
@@ -4567,7 +4852,7 @@ BEGIN
     RETURN false;
   END IF;
   PERFORM pg_advisory_xact_lock(1398227473, "switchbackfn_leave_requests".slot(_number)::integer);
-  RETURN EXISTS (SELECT FROM "switchbackfn_leave_requests".in_flight(_link) u
+  RETURN EXISTS (SELECT FROM "switchbackfn_leave_requests".in_flight(ARRAY[_link]) u
     WHERE (u.run, u.xid, u.slot, u.state) = (_run, _xid, _number, 'LOST'));
 END $$;
 
@@ -4917,10 +5202,11 @@ BEGIN
     SELECT FROM "switchbackfn_leave_requests".touched("switchbackfn_leave_requests".catalogs(true) || "switchbackfn_leave_requests".catalogs(false)
                                 || '{pg_largeobject, pg_largeobject_metadata, pg_statistic}'::regclass[])
     UNION ALL
-    SELECT FROM pg_class c WHERE c.oid >= 16384 AND CASE
-      WHEN relkind NOT IN ('r', 'm') THEN relkind = 'f'
-      WHEN "switchbackfn_leave_requests".has_changed_rows(c.oid) THEN c.relkind IN ('r', 'p', 'f', 'm', 'v') AND c.relpersistence <> 't'
-  AND c.relnamespace::regnamespace::text !~ '^(pg_catalog$|"?switchback(fn|old|new|ix|mv|gate)?_)' AND coalesce(pg_partition_root(c.oid), c.oid) <> ALL ((SELECT ARRAY['public.leave_requests']::text[]::regclass[])::regclass[]) END);
+    SELECT FROM pg_foreign_table
+    UNION ALL
+    SELECT FROM "switchbackfn_leave_requests".applications_objects() WHERE CASE WHEN catalog = 'pg_class'::regclass AND "switchbackfn_leave_requests".has_changed_rows(id) THEN EXISTS (
+      SELECT FROM pg_class c WHERE c.oid = id AND c.relkind IN ('r', 'p', 'f', 'm', 'v') AND c.relpersistence <> 't'
+  AND c.relnamespace::regnamespace::text !~ '^(pg_catalog$|"?switchback(fn|old|new|ix|mv|gate)?_)' AND coalesce(pg_partition_root(c.oid), c.oid) <> ALL ((SELECT ARRAY['public.leave_requests']::text[]::regclass[])::regclass[]) OFFSET 0) END);
 END $_$;
 
 CREATE FUNCTION switchbackfn_leave_requests.may_lack_writes() RETURNS boolean
@@ -4983,6 +5269,10 @@ BEGIN
       LATERAL (SELECT CASE WHEN is_handed OR NOT false THEN -coalesce(told_round, _report[2][1], 0) ELSE 0 END AS told_in) r
     WHERE name IS NOT NULL);
 END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.micros(_moment timestamp with time zone) RETURNS bigint
+    LANGUAGE sql IMMUTABLE
+    RETURN (EXTRACT(epoch FROM (_moment - '1970-01-01 00:00:00+00'::timestamp with time zone)) * (1000000)::numeric);
 
 CREATE FUNCTION switchbackfn_leave_requests.micros_of(_time timestamp with time zone) RETURNS bigint
     LANGUAGE sql STABLE
@@ -5109,6 +5399,31 @@ BEGIN
   RETURN "switchbackfn_leave_requests".count_up('"switchbackmv_leave_requests".round', greatest(_past - "switchbackfn_leave_requests".round(), 0) + 1);
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.none_is_lost() RETURNS boolean
+    LANGUAGE plpgsql
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    AS $$
+DECLARE
+  _count integer := "switchbackfn_leave_requests".in_slot(0);
+  _from bigint;
+  _given bigint;
+BEGIN
+  IF _count <= 8 OR current_setting('transaction_isolation') NOT LIKE 'read%committed' THEN
+    RETURN false;
+  END IF;
+  _from := pg_sequence_last_value('"switchbackfn_leave_requests".whole_below');
+  _given := "switchbackfn_leave_requests".given_xids();
+  IF (_from > 0 AND _given - _from BETWEEN 0 AND 16 * _count) IS NOT TRUE THEN
+    RETURN false;
+  END IF;
+  FOR _step IN 0 .. _given - _from - 1 LOOP
+    IF pg_xact_status((_from + _step)::text::xid8) = 'aborted' THEN
+      RETURN false;
+    END IF;
+  END LOOP;
+  RETURN true;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.note_all_sent(_link integer, _epoch bigint) RETURNS boolean
     LANGUAGE plpgsql
     AS $$
@@ -5126,13 +5441,68 @@ BEGIN
   WHERE false;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.note_changed(_link integer, _keys switchbackfn_leave_requests.key[], OUT _writer xid) RETURNS xid
+CREATE FUNCTION switchbackfn_leave_requests.note_caught_up(_link integer, _range integer, _basis text, _from text[], _ends text[], _parcel switchbackfn_leave_requests.parcel) RETURNS boolean
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    SET lock_timeout TO '200ms'
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _after "switchbackfn_leave_requests".key := "switchbackfn_leave_requests".key_of(_from);
+  _upto "switchbackfn_leave_requests".key := "switchbackfn_leave_requests".key_of(_ends);
+  _ignored text := pg_advisory_xact_lock_shared(1398227457, 1038803020)::text || "switchbackfn_leave_requests".require_same_amendment(_parcel.stamps::bigint[])::text;
+  _id integer := _range;
+  _passed integer := 0;
+BEGIN
+  PERFORM "switchbackfn_leave_requests".enter_as_mirror(_link, _parcel.stamps::bigint[]), set_config('synchronous_commit', 'off', true);
+  PERFORM FROM "switchbackmv_leave_requests".ranges WHERE link = _link AND id = _range AND loaded_under = "switchbackfn_leave_requests".with_amendment(_basis)
+    AND NOT copied AND coalesce(copied_to, after) IS NOT DISTINCT FROM _from FOR UPDATE;
+  IF NOT FOUND THEN
+    RETURN false;
+  ELSIF _parcel.unfit IS NOT NULL OR EXISTS (SELECT FROM "switchbackfn_leave_requests".outdated_keys(_link, _from, _ends, _parcel)) THEN
+    UPDATE "switchbackmv_leave_requests".ranges SET loaded_under = NULL WHERE link = _link AND id = _range;
+    RETURN false;
+  END IF;
+  -- Only if the range is still where the chunk found it.
+  UPDATE "switchbackmv_leave_requests".ranges
+  SET copied_to = _ends, copied = _ends IS NOT DISTINCT FROM upto,
+      copied_records = copied_records + _passed 
+  WHERE link = _link AND id = _id AND NOT copied AND coalesce(copied_to, after) IS NOT DISTINCT FROM _from;
+  UPDATE "switchbackmv_leave_requests".ranges SET verified_to = _ends, verified = copied, verified_records = CASE WHEN _ends = loaded_to THEN copied_records ELSE 0 END
+  WHERE link = _link AND id = _range AND agreed_in = "switchbackfn_leave_requests".present_round(_link) AND coalesce(verified_to, after) IS NOT DISTINCT FROM _from;
+  WITH taken AS (DELETE FROM "switchbackmv_leave_requests".preloaded WHERE ctid = ANY (ARRAY(-- One branch for each mix of finite and infinite bounds, because an OR would keep the index from being used.
+(SELECT t.ctid FROM "switchbackmv_leave_requests".preloaded t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."k1", t."k2") > (_after."k1", _after."k2") AND (t."k1", t."k2") <= (_upto."k1", _upto."k2")  AND link = _link)
+UNION ALL (SELECT t.ctid FROM "switchbackmv_leave_requests".preloaded t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."k1", t."k2") > (_after."k1", _after."k2")  AND link = _link)
+UNION ALL (SELECT t.ctid FROM "switchbackmv_leave_requests".preloaded t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."k1", t."k2") <= (_upto."k1", _upto."k2")  AND link = _link)
+UNION ALL (SELECT t.ctid FROM "switchbackmv_leave_requests".preloaded t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL  AND link = _link))) RETURNING *)
+  INSERT INTO "switchback_leave_requests".versions SELECT k."k1", k."k2", epoch, counter, 0 FROM taken k
+  WHERE NOT EXISTS (SELECT FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) ON CONFLICT DO NOTHING;
+  RETURN true;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.note_changed(_link integer, _keys switchbackfn_leave_requests.key[]) RETURNS void
     LANGUAGE plpgsql
     AS $$
 BEGIN
   IF cardinality(_keys) > 0 THEN
-    INSERT INTO "switchbackmv_leave_requests".journal VALUES (_link, "switchbackfn_leave_requests".count_up('"switchbackmv_leave_requests".places', cardinality(_keys)), _keys::text)
-    RETURNING xmin INTO _writer;
+    INSERT INTO "switchbackmv_leave_requests".journal VALUES (_link, "switchbackfn_leave_requests".count_up('"switchbackmv_leave_requests".places', cardinality(_keys)), _keys::text);
   END IF;
 END $$;
 
@@ -5280,6 +5650,16 @@ BEGIN
     AND NOT EXISTS (SELECT FROM "switchback_leave_requests".repairs WHERE label = own ->> 'keys' AND rows = missing);
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.note_none_lost(_ended bigint) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  PERFORM setval('"switchbackfn_leave_requests".whole_below', _ended) WHERE pg_try_advisory_xact_lock(1398227473, '"switchbackfn_leave_requests".whole_below'::regclass::integer);
+  RAISE SQLSTATE 'SB000';
+EXCEPTION WHEN SQLSTATE 'SB000' THEN
+  NULL;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.note_offer(_link integer, _offer text) RETURNS void
     LANGUAGE plpgsql
     SET lock_timeout TO '2s'
@@ -5397,9 +5777,8 @@ BEGIN
   -- It is the first, or RESET ALL has come between.
   IF _so_far.step IS NULL THEN
     -- Serializable writers that look would fail each other. One whose only row here is its key's has no step to find.
-    SELECT coalesce(max(step), 0) + 1, false, NULL, coalesce(sum(octet_length(record)), 0) INTO _so_far
-    FROM "switchbackfn_leave_requests".steps WHERE xid = _own AND step > 0
-      AND (SELECT pg_stat_get_xact_tuples_inserted(('"switchbackfn_leave_requests"' || '.steps')::regclass) <> 1);
+    _so_far := CASE WHEN pg_stat_get_xact_tuples_inserted(('"switchbackfn_leave_requests"' || '.steps')::regclass) = 1 THEN ROW(1, false, NULL, 0)::"switchbackfn_leave_requests".progress
+                    ELSE "switchbackfn_leave_requests".progress_found() END;
     IF NOT (true OR _is_batch) THEN
       INSERT INTO "switchbackfn_leave_requests".steps SELECT _own, -2, k.*, false FROM unnest(_keys[:1]) k ON CONFLICT DO NOTHING;
     END IF;
@@ -5419,7 +5798,9 @@ BEGIN
     _bytes := CASE WHEN _read._unfit = '{}' THEN _so_far.bytes + 100 + coalesce(octet_length(_written), 0) END;
   END IF;
   IF _bytes <= _most THEN
-    INSERT INTO "switchbackfn_leave_requests".steps SELECT _own, _so_far.step, (_keys[1]).*, _rekeyed, true, _written;
+    -- end_step has put the record off if a deferrable key was doubled.
+    INSERT INTO "switchbackfn_leave_requests".steps AS s SELECT _own, _so_far.step, (_keys[1]).*, _rekeyed, true, _written
+    ON CONFLICT (xid, step, k1, k2) DO UPDATE SET rekeyed = s.rekeyed OR excluded.rekeyed, ended = true, record = excluded.record;
     _so_far.bytes := _bytes + 2000;
   ELSIF _so_far.bytes <= _most OR _rekeyed THEN
     IF _rekeyed THEN
@@ -5461,6 +5842,13 @@ BEGIN
   -- A key that does not parse failed its write, and as a note would fail every read.
   PERFORM set_config('synchronous_commit', 'local', true), cardinality("switchbackfn_leave_requests".keys_of(_parts));
   INSERT INTO "switchback_leave_requests".unconfirmed (parts, since) SELECT _parts, _since WHERE current_setting('synchronous_standby_names') <> '';
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.note_unplaced(_link integer, _own bigint, _keys text, OUT _row switchbackfn_leave_requests.unplaced) RETURNS switchbackfn_leave_requests.unplaced
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  INSERT INTO "switchbackmv_leave_requests".journal VALUES (_link, -_own, _keys) RETURNING xmin, ctid INTO _row;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.note_unreported(_link integer) RETURNS void
@@ -5552,6 +5940,17 @@ UNION ALL (SELECT t.ctid FROM "switchbackmv_leave_requests".differences t WHERE 
   SELECT _link, (key).*, "switchbackfn_leave_requests".label_of(key), kind FROM (SELECT unnest("switchbackfn_leave_requests".keys_of(_parts)) AS key, unnest(_kinds) AS kind) d;
   RETURN true;
 END $$;
+
+CREATE SEQUENCE switchbackfn_leave_requests.wanted_at
+    START WITH 1
+    INCREMENT BY 1
+    NO MINVALUE
+    NO MAXVALUE
+    CACHE 1;
+
+CREATE FUNCTION switchbackfn_leave_requests.note_wanted() RETURNS bigint
+    LANGUAGE sql
+    RETURN setval('switchbackfn_leave_requests.wanted_at'::regclass, switchbackfn_leave_requests.micros(clock_timestamp()));
 
 CREATE FUNCTION switchbackfn_leave_requests.record_direct_writer() RETURNS boolean
     LANGUAGE plpgsql
@@ -5664,7 +6063,7 @@ CREATE FUNCTION switchbackfn_leave_requests.noticed_deletes() RETURNS numeric
     LANGUAGE sql
     AS $$
   SELECT sum(("switchbackfn_leave_requests".counts_of(relation)).deleted) FROM unnest((SELECT ARRAY['public.leave_requests']::text[]::regclass[])::regclass[]::oid[]) relation
-  WHERE relation IN (SELECT "switchbackfn_leave_requests".triggered_tables()) OR (SELECT shape FROM "switchback_leave_requests".state) <> "switchbackfn_leave_requests".shape()
+  WHERE relation IN (SELECT "switchbackfn_leave_requests".triggered_tables()) OR (SELECT shape <> "switchbackfn_leave_requests".shape() FROM "switchback_leave_requests".state)
 $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.nulls_for_objects(_fields jsonb) RETURNS jsonb
@@ -5690,7 +6089,7 @@ BEGIN
   END IF;
   PERFORM "switchbackfn_leave_requests".return_to_blocks("switchbackfn_leave_requests".strayed(ARRAY['public.leave_requests_id_seq']::text[])) WHERE true AND NOT false;
   _places := "switchbackfn_leave_requests".places(true);
-  IF _held.round IS DISTINCT FROM "switchbackfn_leave_requests".round()
+  IF _held.round IS DISTINCT FROM "switchbackfn_leave_requests".round() OR _held.high IS NULL
      OR EXISTS (SELECT FROM unnest(_places, _held.low, _held.high) s(place, low, high) WHERE place IS NOT NULL AND (place BETWEEN low AND high) IS NOT TRUE)
      OR _held.granted_at NOT BETWEEN clock_timestamp() - interval '900 ms' AND clock_timestamp() AND "switchbackfn_leave_requests".ceilings_for(_places) <> _held.high THEN
     _held.round := "switchbackfn_leave_requests".next_round();
@@ -5826,6 +6225,45 @@ BEGIN
     SELECT format('%I', n.nspname) FROM pg_proc p JOIN pg_namespace n ON n.oid = p.pronamespace, pg_namespace own
     WHERE p.proname = 'other_moves' AND starts_with(n.nspname, 'switchbackfn_')
       AND own.oid = '"switchbackfn_leave_requests"'::regnamespace AND n.oid <> own.oid AND n.nspowner = own.nspowner;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.outdated_keys(_link integer, _from text[], _ends text[], _parcel switchbackfn_leave_requests.parcel) RETURNS SETOF text[]
+    LANGUAGE plpgsql STABLE
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    SET lock_timeout TO '2s'
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _after "switchbackfn_leave_requests".key := "switchbackfn_leave_requests".key_of(_from);
+  _upto "switchbackfn_leave_requests".key := "switchbackfn_leave_requests".key_of(_ends);
+BEGIN
+  RETURN QUERY
+    WITH sent AS (SELECT * FROM unnest(_parcel.keys::"switchbackfn_leave_requests".key[], _parcel.epochs::bigint[], _parcel.counters::bigint[]) k(k1, k2, epoch, counter)
+WHERE (0 * 1 + 0 / 1)::integer = _link), loaded AS (SELECT k1, k2, epoch, counter FROM (-- One branch for each mix of finite and infinite bounds, because an OR would keep the index from being used.
+(SELECT t.* FROM "switchbackmv_leave_requests".preloaded t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."k1", t."k2") > (_after."k1", _after."k2") AND (t."k1", t."k2") <= (_upto."k1", _upto."k2")  AND link = _link)
+UNION ALL (SELECT t.* FROM "switchbackmv_leave_requests".preloaded t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."k1", t."k2") > (_after."k1", _after."k2")  AND link = _link)
+UNION ALL (SELECT t.* FROM "switchbackmv_leave_requests".preloaded t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."k1", t."k2") <= (_upto."k1", _upto."k2")  AND link = _link)
+UNION ALL (SELECT t.* FROM "switchbackmv_leave_requests".preloaded t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL  AND link = _link)) p)
+    SELECT "switchbackfn_leave_requests".parts_of(ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key)
+    FROM (SELECT DISTINCT k1, k2 FROM ((TABLE sent EXCEPT TABLE loaded) UNION ALL (TABLE loaded EXCEPT TABLE sent)) d) k
+    WHERE NOT EXISTS (SELECT FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0);
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.outwait_readmit(_slices integer[]) RETURNS boolean
@@ -6094,6 +6532,8 @@ DECLARE
 BEGIN
   IF _keys IS NULL THEN
     RAISE SQLSTATE 'SB503' USING MESSAGE = 'the old store no longer knows of that transaction';
+  ELSIF _keys = '{}' THEN
+    RAISE check_violation USING MESSAGE = 'it came in parts, and only a readmit can bring it back';
   END IF;
   RETURN "switchbackfn_leave_requests".pack(_link, _keys, NULL);
 END $$;
@@ -6225,12 +6665,12 @@ BEGIN
   RETURN _parcel;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.parcel_of_chunk(_link integer, _after switchbackfn_leave_requests.key, _upto switchbackfn_leave_requests.key, OUT parcel switchbackfn_leave_requests.parcel) RETURNS switchbackfn_leave_requests.parcel
+CREATE FUNCTION switchbackfn_leave_requests.parcel_of_chunk(_link integer, _after switchbackfn_leave_requests.key, _upto switchbackfn_leave_requests.key, _alone boolean DEFAULT false, OUT parcel switchbackfn_leave_requests.parcel) RETURNS switchbackfn_leave_requests.parcel
     LANGUAGE plpgsql STABLE
     AS $$
 #variable_conflict use_column
 DECLARE
-  _stamps bigint[] := ARRAY(SELECT stamp FROM "switchbackfn_leave_requests".valid_fences WHERE link = _link AND authority AND NOT alone ORDER BY bucket);
+  _stamps bigint[] := ARRAY(SELECT stamp FROM "switchbackfn_leave_requests".valid_fences WHERE link = _link AND authority AND alone = _alone ORDER BY bucket);
 BEGIN
   IF cardinality(_stamps) = 16 THEN
     SELECT 0, _stamps || "switchbackfn_leave_requests".amendment()::bigint, coalesce(array_agg(key), '{}'), array_agg(epoch), array_agg(counter)
@@ -6376,7 +6816,20 @@ DECLARE
   _backlog refcursor := 'switchback_backlog';
   _keys "switchbackfn_leave_requests".key[];
   _next record;
+  _first record;
+  _parcel "switchbackfn_leave_requests".parcel;
 BEGIN
+  IF false THEN
+    FETCH ABSOLUTE _after + 1 FROM _backlog INTO _first;
+    IF NOT FOUND THEN
+      RETURN NULL;
+    END IF;
+    FETCH RELATIVE _limit - 1 FROM _backlog INTO _next;
+    _parcel := CASE WHEN (_first.key).k1 = (_next.key).k1 THEN "switchbackfn_leave_requests".pack_images_between(_first.key, _next.key) END;
+    IF _parcel.size > 0 THEN
+      RETURN "switchbackfn_leave_requests".with_other_moves(_link, _parcel);
+    END IF;
+  END IF;
   MOVE ABSOLUTE _after FROM _backlog;
   FOR _n IN 1 .. _limit LOOP
     FETCH _backlog INTO _next;
@@ -6438,7 +6891,7 @@ CREATE FUNCTION switchbackfn_leave_requests.passes_statement_triggers(_table reg
     LANGUAGE plpgsql IMMUTABLE SECURITY DEFINER
     AS $$
 BEGIN
-  IF pg_catalog.current_setting('switchback.storing', true) OPERATOR(pg_catalog.=) pg_catalog.pg_trigger_depth()::pg_catalog.text AND "switchbackfn_leave_requests".may_store(CURRENT_USER) THEN
+  IF (pg_catalog.current_setting('switchback.storing', true) OPERATOR(pg_catalog.=) pg_catalog.pg_trigger_depth()::pg_catalog.text) IS TRUE AND "switchbackfn_leave_requests".may_store(CURRENT_USER) THEN
     RETURN false;
   END IF;
   RETURN pg_catalog.current_query() IS NULL OR EXISTS (SELECT FROM pg_catalog.pg_inherits WHERE inhrelid OPERATOR(pg_catalog.=) _table);
@@ -6508,12 +6961,13 @@ CREATE FUNCTION switchbackfn_leave_requests.places(_exact boolean) RETURNS bigin
     SET lock_timeout TO '20ms'
     AS $$
 DECLARE
-  _idle text[] := CASE WHEN "switchbackfn_leave_requests".draws() THEN '{}' ELSE "switchbackfn_leave_requests".handed() END;
+  -- After a deploy the other store may have another list of them.
+  _idle text[] := CASE WHEN EXISTS (TABLE "switchbackmv_leave_requests".offered_deploy) THEN ARRAY['public.leave_requests_id_seq']::text[] WHEN "switchbackfn_leave_requests".draws() THEN '{}' ELSE "switchbackfn_leave_requests".handed() END;
   _altered oid[] := '{}';
 BEGIN
   LOOP
     BEGIN
-      RETURN ARRAY(SELECT CASE WHEN name = ANY (_idle) OR name::regclass = ANY (_altered) THEN NULL
+      RETURN ARRAY(SELECT CASE WHEN name = ANY (_idle) THEN NULL WHEN name::regclass = ANY (_altered) THEN NULL
                                WHEN _exact THEN "switchbackfn_leave_requests".place_of(name::regclass) ELSE pg_sequence_last_value(name::regclass) END
                    FROM unnest(ARRAY['public.leave_requests_id_seq']::text[]) name);
     EXCEPTION WHEN lock_not_available THEN
@@ -6614,6 +7068,75 @@ BEGIN
   RETURN NULL;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.preload_in(_link integer, _range integer, _readmit bigint, _basis text, _from text[], _ends text[], _parcel switchbackfn_leave_requests.parcel, _columns switchbackfn_leave_requests.column_values[], _digest bigint) RETURNS boolean
+    LANGUAGE plpgsql
+    SET search_path TO '$user', 'public', 'pg_temp'
+    SET "TimeZone" TO 'UTC'
+    SET "DateStyle" TO 'ISO, YMD'
+    SET "IntervalStyle" TO 'postgres'
+    SET extra_float_digits TO '1'
+    SET bytea_output TO 'hex'
+    SET work_mem TO '32MB'
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET max_parallel_workers_per_gather TO '0'
+    SET plan_cache_mode TO 'force_generic_plan'
+    SET standard_conforming_strings TO 'on'
+    SET array_nulls TO 'on'
+    SET transform_null_equals TO 'off'
+    SET quote_all_identifiers TO 'off'
+    SET xmloption TO 'content'
+    SET lc_monetary TO 'C'
+    SET lock_timeout TO '200ms'
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _after "switchbackfn_leave_requests".key := "switchbackfn_leave_requests".key_of(_from);
+  _upto "switchbackfn_leave_requests".key := "switchbackfn_leave_requests".key_of(_ends);
+  _ignored text := pg_advisory_xact_lock_shared(1398227457, 1038803020)::text || "switchbackfn_leave_requests".require_same_amendment(_parcel.stamps::bigint[])::text;
+  _round text := "switchbackfn_leave_requests".present_round(_link);
+  _before "switchbackmv_leave_requests".ranges;
+  _context text;
+BEGIN
+  PERFORM "switchbackfn_leave_requests".enter_as_mirror(_link, array_fill(_readmit, ARRAY[16])), set_config('synchronous_commit', 'off', true);
+  SELECT * INTO _before FROM "switchbackmv_leave_requests".ranges
+  WHERE link = _link AND id = _range AND NOT loaded AND NOT copied AND copied_to IS NULL AND coalesce(loaded_to, after) IS NOT DISTINCT FROM _from FOR UPDATE;
+  IF NOT FOUND THEN
+    RETURN false;
+  ELSIF _parcel.unfit IS NOT NULL OR _parcel.records <> "switchbackfn_leave_requests".plain_form()
+        OR _before.loaded_to IS NOT NULL AND _before.loaded_under IS DISTINCT FROM "switchbackfn_leave_requests".with_amendment(_basis) THEN
+    RAISE data_exception USING MESSAGE = 'switchback: the tables have changed under the preload';
+  END IF;
+
+  -- The hold point of copy_in.
+  PERFORM set_config('lock_timeout', '1min', true), pg_advisory_xact_lock_shared(1398227458, 1038803020), set_config('lock_timeout', '200ms', true);
+  BEGIN
+    PERFORM set_config('switchback.storing', '0', true), "switchbackfn_leave_requests".insert_columns(_link, _columns, '{}');
+    PERFORM set_config('switchback.storing', '', true);
+    SET CONSTRAINTS ALL IMMEDIATE;
+  EXCEPTION WHEN OTHERS OR query_canceled OR assert_failure THEN
+    GET STACKED DIAGNOSTICS _context = PG_EXCEPTION_CONTEXT;
+    IF "switchbackfn_leave_requests".reason_to_refuse(SQLSTATE, SQLERRM, _context) IS NULL THEN
+      RAISE;
+    END IF;
+    RAISE data_exception USING MESSAGE = 'switchback: the chunk does not fit as a whole, and is left to the copy';
+  END;
+  INSERT INTO "switchbackmv_leave_requests".preloaded SELECT _link, * FROM (SELECT * FROM unnest(_parcel.keys::"switchbackfn_leave_requests".key[], _parcel.epochs::bigint[], _parcel.counters::bigint[]) k(k1, k2, epoch, counter)
+WHERE (0 * 1 + 0 / 1)::integer = _link) v;
+  UPDATE "switchbackmv_leave_requests".ranges
+  SET loaded_to = _ends, loaded = _ends = upto, loaded_under = "switchbackfn_leave_requests".with_amendment(_basis), copied_records = copied_records + _parcel.size,
+      agreed_in = CASE WHEN (loaded_to IS NULL OR agreed_in = _round)
+                        AND _digest = (SELECT digest FROM "switchbackfn_leave_requests".plain_digests(ARRAY[_link], _from, _ends, 0)) THEN _round END
+  WHERE link = _link AND id = _range;
+
+  PERFORM "switchbackfn_leave_requests".lock_link(_link);
+  IF "switchbackfn_leave_requests".versions_between(_link, _after, _upto) <> '{}' THEN
+    RAISE data_exception USING MESSAGE = 'switchback: a newer record has landed in the chunk';
+  END IF;
+  RETURN true;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.prepared(_link integer) RETURNS TABLE(gid text, owner name, run bigint, xid bigint, millis bigint, is_orphan boolean)
     LANGUAGE plpgsql
     AS $_$
@@ -6640,6 +7163,13 @@ CREATE FUNCTION switchbackfn_leave_requests.prepared_name(_link integer, _run bi
     AS $$
   SELECT concat('switchback:leave_requests:', _link, ':', pg_backend_pid(), ':', _run, ':', _xid, ':', _hold_millis)
 $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.present_round(_link integer) RETURNS text
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN (SELECT concat_ws(' ', round, readmit, round_fingerprint) FROM "switchbackmv_leave_requests".links WHERE link = _link AND round > 0);
+END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.printed(_id oid, _holder text) RETURNS text
     LANGUAGE plpgsql STABLE
@@ -6668,6 +7198,14 @@ BEGIN
   RETURN "switchbackfn_leave_requests".printed_now(_id);
 EXCEPTION WHEN lock_not_available THEN
   RETURN NULL;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.progress_found() RETURNS switchbackfn_leave_requests.progress
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RETURN (SELECT ROW(coalesce(max(step), 0) + 1, false, NULL, coalesce(sum(octet_length(record)), 0))::"switchbackfn_leave_requests".progress
+          FROM "switchbackfn_leave_requests".steps WHERE xid = (SELECT pg_current_xact_id()::text::bigint) AND step > 0);
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.prune_held_back() RETURNS void
@@ -6727,9 +7265,7 @@ BEGIN
     _ignored := "switchbackfn_leave_requests".store_watched(_keys, _records, _replace, _cascades, _tied);
   END IF;
   _ignored := set_config('switchback.updated_1038803020', '', true);
-  IF (CASE WHEN _rekeyed THEN "switchbackfn_leave_requests".noticed_deletes() END) <> _deletes THEN
-    RAISE restrict_violation USING MESSAGE = 'it changes a row''s key, which a trigger that stays, or a column that the move lacks, would take for a delete';
-  END IF;
+  _ignored := "switchbackfn_leave_requests".require_no_more_deletes(_deletes);
   _ignored := "switchbackfn_leave_requests".fire_now('ALL');
   _ignored := concat(set_config('switchback.keys_being_put_1038803020', '', true), CASE WHEN _parks THEN set_config('switchback.parking_1038803020', '', true) END);
   _ignored := "switchbackfn_leave_requests".require_same(_keys, _records, "switchbackfn_leave_requests".load_old(_keys));
@@ -6884,6 +7420,21 @@ BEGIN
     WHERE a.rows @> '[{"due": true}]' GROUP BY 1) s(place, staying)
   WHERE t.ctid = place;
   DELETE FROM "switchbackmv_leave_requests".added WHERE rows = '[]';
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.queue_head() RETURNS bigint
+    LANGUAGE plpgsql
+    SET enable_seqscan TO 'off'
+    AS $$
+DECLARE
+  _place tid;
+  _command cid;
+BEGIN
+  -- The user's code may have set all constraints immediate.
+  SET CONSTRAINTS "switchbackfn_leave_requests".switchback_head DEFERRED;
+  INSERT INTO "switchbackfn_leave_requests".heads DEFAULT VALUES RETURNING ctid, cmin INTO _place, _command;
+  DELETE FROM "switchbackfn_leave_requests".heads WHERE ctid = _place;
+  RETURN _command::text::bigint;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.raise_fences(_epochs bigint[], _authorities bigint[], _boot text, _close boolean) RETURNS void
@@ -7520,10 +8071,21 @@ BEGIN
   PERFORM pg_advisory_xact_lock_shared(1398227457, 1038803020), pg_advisory_xact_lock_shared(1398227460, 1038803020);
   PERFORM "switchbackfn_leave_requests".require_reconciling(_link, _epoch);
   -- A tombstone that is still here gets the new version too, or a late collection could take it before it is sent.
-  WITH recalled AS (
-    INSERT INTO "switchback_leave_requests".versions AS v
-    SELECT k."k1", k."k2", _epoch, k.counter + 1, 0
+  WITH uncopied AS MATERIALIZED (
+    SELECT "switchbackfn_leave_requests".key_of(coalesce(copied_to, after)) AS after, "switchbackfn_leave_requests".key_of(upto) AS upto FROM "switchbackmv_leave_requests".ranges WHERE link = _link AND NOT copied),
+  -- These two leave out only what is not spent. is_spent would take several queries for each record to say so.
+  passed AS MATERIALIZED (
+    SELECT array_agg(ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key) AS keys, array_agg(epoch) AS epochs, array_agg(counter) AS counters
     FROM unnest(_parcel.keys::"switchbackfn_leave_requests".key[], _parcel.epochs::bigint[], _parcel.counters::bigint[]) k(k1, k2, epoch, counter)
+    WHERE (NOT false AND k.epoch < (SELECT "switchbackfn_leave_requests".first_mark(_link))
+           OR EXISTS (SELECT FROM "switchbackmv_leave_requests".horizons h WHERE h.slice = ((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer AND (k.epoch, k.counter) <= (h.epoch, h.counter)))
+      AND NOT EXISTS (SELECT FROM uncopied u WHERE ((u.after).k1 IS NULL OR ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key > u.after)
+                                               AND ((u.upto).k1 IS NULL OR ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key <= u.upto))),
+  absent AS MATERIALIZED (
+    SELECT k.* FROM passed, unnest(keys, epochs, counters, "switchbackfn_leave_requests".have_roots(keys)) k(k1, k2, epoch, counter, present) WHERE NOT present),
+  recalled AS (
+    INSERT INTO "switchback_leave_requests".versions AS v
+    SELECT k."k1", k."k2", _epoch, k.counter + 1, 0 FROM absent k
     WHERE "switchbackfn_leave_requests".is_spent(ROW(k."k1", k."k2"), k.epoch, k.counter)
       -- A delete would have raised the version, so these rows went some other way, which is for verification to report.
       AND NOT EXISTS (SELECT FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 AND (t.epoch, t.counter) = (k.epoch, k.counter) AND t.epoch > 0 OFFSET 0)
@@ -7576,7 +8138,8 @@ CREATE FUNCTION switchbackfn_leave_requests.record_run(_link integer, _epoch big
     LANGUAGE plpgsql
     AS $$
 BEGIN
-  IF _boot IS DISTINCT FROM (SELECT token FROM "switchbackfn_leave_requests".running) OR EXISTS (SELECT FROM "switchbackmv_leave_requests".fences WHERE link = _link AND epoch >= _epoch) THEN
+  IF _boot IS DISTINCT FROM (SELECT token FROM "switchbackfn_leave_requests".running) OR EXISTS (SELECT FROM "switchbackmv_leave_requests".fences WHERE link = _link AND epoch >= _epoch)
+     OR EXISTS (SELECT FROM "switchbackmv_leave_requests".links WHERE link = _link AND given_up_at > _epoch) THEN
     RETURN false;
   END IF;
   PERFORM "switchbackfn_leave_requests".doubt_refreshes(_epoch) WHERE NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".fences WHERE boot = _boot);
@@ -8001,6 +8564,28 @@ SELECT "employee_id", "id", "first_day", "days", "reason", "status", "note", "re
   END LOOP;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.require_no_action(_before switchbackfn_leave_requests.tie[], _tables regclass[], _replace boolean, _cascades text) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _tie text;
+BEGIN
+  SELECT label INTO _tie FROM "switchbackfn_leave_requests".written_since(_before, _tables)
+  WHERE acts_on_delete AND parent_lost AND child_changed AND (_replace OR _cascades = 'never' OR _cascades = 'alone' AND parent_gained);
+  IF FOUND THEN
+    RAISE restrict_violation USING MESSAGE = format('storing it would set off the ON DELETE action of %s', _tie);
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.require_no_deploy() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  IF EXISTS (TABLE "switchbackmv_leave_requests".offered_deploy) THEN
+    RAISE SQLSTATE 'SB503' USING MESSAGE = 'switchback: a deploy is being finished';
+  END IF;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.require_no_doubt() RETURNS void
     LANGUAGE plpgsql
     AS $$
@@ -8085,6 +8670,15 @@ SELECT relation FROM "switchbackfn_leave_requests".bypassed UNION SELECT relatio
   END IF;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.require_no_more_deletes(_deletes numeric) RETURNS void
+    LANGUAGE plpgsql STRICT
+    AS $$
+BEGIN
+  IF "switchbackfn_leave_requests".noticed_deletes() <> _deletes THEN
+    RAISE restrict_violation USING MESSAGE = 'it changes a row''s key, which a trigger that stays, or a column that the move lacks, would take for a delete';
+  END IF;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.require_no_orphan(_link integer) RETURNS void
     LANGUAGE plpgsql
     SET search_path TO 'pg_catalog', 'pg_temp'
@@ -8124,15 +8718,24 @@ CREATE FUNCTION switchbackfn_leave_requests.require_none_missed(_link integer, _
     LANGUAGE plpgsql
     AS $$
 DECLARE
+  _ended bigint := pg_snapshot_xmin(pg_current_snapshot())::text;
+  _given bigint := "switchbackfn_leave_requests".given_xids();
+  _is_whole boolean := true;
   _entry bigint;
+  _xid bigint;
+  _status text;
   _beside bigint;
+  _ignored text;
 BEGIN
-  FOR _number IN 1 .. "switchbackfn_leave_requests".in_slot(0) LOOP
+  FOR _number IN 1 .. CASE WHEN "switchbackfn_leave_requests".none_is_lost() THEN 0 ELSE "switchbackfn_leave_requests".in_slot(0) END LOOP
     _entry := "switchbackfn_leave_requests".in_slot(_number);
-    IF "switchbackfn_leave_requests".keeps_locks(_entry) AND "switchbackfn_leave_requests".link_in(_entry) = _link THEN
-      PERFORM "switchbackfn_leave_requests".refuse_for_doubt() WHERE "switchbackfn_leave_requests".status_of("switchbackfn_leave_requests".xid_in(_entry)) = 'in progress';
-    END IF;
-    CONTINUE WHEN NOT "switchbackfn_leave_requests".is_lost("switchbackfn_leave_requests".xid_in(_entry));
+    _xid := "switchbackfn_leave_requests".xid_in(_entry);
+    CONTINUE WHEN _xid <= 0;
+    _status := "switchbackfn_leave_requests".status_of(_xid, _given);
+    CONTINUE WHEN (_status = 'aborted' OR _status = 'in progress' AND "switchbackfn_leave_requests".keeps_locks(_entry) AND "switchbackfn_leave_requests".link_in(_entry) = _link) IS NOT TRUE;
+    _is_whole := false;
+    -- A holder that is refused empties its slot and then rolls back, and may have done both since the slot was read.
+    CONTINUE WHEN "switchbackfn_leave_requests".xid_in("switchbackfn_leave_requests".in_slot(_number)) <> _xid;
     IF "switchbackfn_leave_requests".link_in(_entry) = _link THEN
       PERFORM "switchbackfn_leave_requests".refuse_for_doubt();
     END IF;
@@ -8140,6 +8743,10 @@ BEGIN
       _beside := CASE WHEN _beside IS NULL OR "switchbackfn_leave_requests".is_apart(_beside) THEN _entry ELSE _beside END;
     END IF;
   END LOOP;
+  IF _is_whole AND "switchbackfn_leave_requests".in_slot(0) > 8 AND NOT current_setting('transaction_read_only')::boolean
+     AND _ended > coalesce(pg_sequence_last_value('"switchbackfn_leave_requests".whole_below'), 0) + 8 THEN
+    _ignored := "switchbackfn_leave_requests".note_none_lost(_ended);
+  END IF;
   IF _beside IS NOT NULL THEN
     PERFORM "switchbackfn_leave_requests".require_bystander("switchbackfn_leave_requests".link_in(_beside), "switchbackfn_leave_requests".is_apart(_beside));
   END IF;
@@ -8258,7 +8865,7 @@ CREATE FUNCTION switchbackfn_leave_requests.require_two_copies(_changed text) RE
 BEGIN
   IF (CASE WHEN _changed IS NOT NULL THEN EXISTS (SELECT FROM "switchbackfn_leave_requests".valid_fences WHERE NOT alone) END) THEN
     RAISE feature_not_supported USING
-      MESSAGE = 'switchback: from cutover until contract the schema may not change, since a rollback would lose that',
+      MESSAGE = 'switchback: from cutover until contract the schema may not change in this way, since a rollback would lose that',
       DETAIL = format('The transaction has changed %s.', _changed),
       HINT = 'Run switchback rollback, make the change, and run amend and cutover. Or make it after contract.'
              ' To write without a trigger of your own, disable that one by its name.';
@@ -8396,9 +9003,9 @@ BEGIN
   _locked := "switchbackfn_leave_requests".lock_sequences(ARRAY(SELECT name FROM unnest(ARRAY['public.leave_requests_id_seq']::text[]) name, "switchbackfn_leave_requests".handed() WHERE name = ANY (handed)));
   FOR _s IN
     SELECT name, n, seqrelid::regclass AS id,
-           least(seqmax, greatest(_held.rested[n], value + div((top - value) * CASE WHEN false THEN 2 ELSE 3 END, 4)))::bigint AS rest
+           least(seqmax, greatest(_held.rested[n], "switchbackfn_leave_requests".resting_place(value, least(seqmax, most))))::bigint AS rest
     FROM "switchbackmv_leave_requests".links, "switchbackfn_leave_requests".values_in(peer_sequences) JOIN "switchbackfn_leave_requests".blocks() USING (name, n) JOIN pg_sequence ON seqrelid = name::regclass,
-      "switchbackfn_leave_requests".handed(), LATERAL (SELECT least(seqmax, most, CASE WHEN value < 2 ^ 52 THEN 9007199254740992 END)::numeric) t(top)
+      "switchbackfn_leave_requests".handed()
     WHERE name = ANY (handed) AND value IS NOT NULL
   LOOP
     _place := "switchbackfn_leave_requests".place_of(_s.id);
@@ -8447,6 +9054,10 @@ BEGIN
   FROM unnest("switchbackfn_leave_requests".keys_of(_parts)) k, "switchbackmv_leave_requests".fences f
   WHERE t."k1" = k.k1 AND t."k2" = k.k2 AND f.slice = ((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer AND t.epoch < f.epoch;
 END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.resting_place(_place bigint, _most bigint) RETURNS numeric
+    LANGUAGE sql
+    RETURN ((_place)::numeric + div((((LEAST(_most, CASE WHEN ((_place)::double precision < ((2)::double precision ^ (52)::double precision)) THEN '9007199254740992'::bigint ELSE NULL::bigint END))::numeric - (_place)::numeric) * (CASE WHEN false THEN 2 ELSE 3 END)::numeric), (4)::numeric));
 
 CREATE FUNCTION switchbackfn_leave_requests.return_to_blocks(_names text[]) RETURNS void
     LANGUAGE plpgsql
@@ -8909,6 +9520,8 @@ DECLARE
   _steps "switchbackfn_leave_requests".step[];
   _links integer[];
   _packed "switchbackfn_leave_requests".parcel;
+  _taken "switchbackfn_leave_requests".taken_steps;
+  _sealed "switchbackfn_leave_requests".sealing;
   _wrote_own_tables boolean := false;
   _is_apart boolean := true;
   _prepares boolean;
@@ -8918,12 +9531,31 @@ BEGIN
     _keys := ARRAY[_lone::"switchbackfn_leave_requests".key];
     _links := ARRAY[current_setting('switchback.written_link_1038803020')::integer];
   ELSIF (CASE WHEN current_setting('transaction_read_only')::boolean THEN "switchbackfn_leave_requests".has_written() ELSE _own IS NOT NULL END) THEN
-    WITH taken AS (DELETE FROM "switchbackfn_leave_requests".steps t WHERE t.xid = _own RETURNING t.*)
-    SELECT array_agg(ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key ORDER BY k."k1", k."k2") FILTER (WHERE step = 0),
-           array_agg(DISTINCT (0 * 1 + 0 / 1)::integer) FILTER (WHERE step = 0),
-           array_agg(ROW(step, ROW(k."k1", k."k2"), rekeyed, ended, record)::"switchbackfn_leave_requests".step)
-             FILTER (WHERE ended OR rekeyed OR step < 0)
-    INTO _keys, _links, _steps FROM taken k;
+    IF false THEN
+      -- An agent's own transaction goes whole or not at all.
+      IF coalesce(current_setting('switchback.held_1038803020', true), '') = '' AND "switchbackfn_leave_requests".may_be_large() THEN
+        _taken := "switchbackfn_leave_requests".take_part(_own);
+      END IF;
+      IF _taken.keys IS NULL THEN
+        _taken := "switchbackfn_leave_requests".take_steps(_own);
+      END IF;
+      _keys := _taken.keys;
+      _steps := _taken.steps;
+      _packed := _taken.packed;
+      _links := '{0}';
+      IF _packed.settled IS NOT NULL THEN
+        IF NOT (_packed.settled::"switchbackfn_leave_requests".part_label).is_last THEN
+          RETURN "switchbackfn_leave_requests".sealing_of_part(_packed);
+        END IF;
+      END IF;
+    ELSE
+      WITH taken AS (DELETE FROM "switchbackfn_leave_requests".steps t WHERE t.xid = _own RETURNING t.*)
+      SELECT array_agg(ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key ORDER BY k."k1", k."k2") FILTER (WHERE step = 0),
+             array_agg(DISTINCT (0 * 1 + 0 / 1)::integer) FILTER (WHERE step = 0),
+             array_agg(ROW(step, ROW(k."k1", k."k2"), rekeyed, ended, record)::"switchbackfn_leave_requests".step)
+               FILTER (WHERE ended OR rekeyed OR step < 0)
+      INTO _keys, _links, _steps FROM taken k;
+    END IF;
   END IF;
   IF _keys IS NULL THEN
     _ignored := "switchbackfn_leave_requests".require_current(_gaps);
@@ -8931,7 +9563,8 @@ BEGIN
   ELSIF coalesce(_lone, '') = '' THEN
     -- To measure a few records is to read them, so those are measured once they are packed.
     _ignored := concat("switchbackfn_leave_requests".keep_to_link(_links[1]), "switchbackfn_leave_requests".keep_to_link(_links[cardinality(_links)]),
-                       CASE WHEN cardinality(_keys) > 16 THEN "switchbackfn_leave_requests".require_portable(_keys) END,
+                       CASE WHEN cardinality(_keys) > CASE WHEN false AND coalesce(current_setting('switchback.held_1038803020', true), '') = '' THEN 20000 ELSE 16 END
+                            THEN "switchbackfn_leave_requests".require_portable(_keys) END,
                        "switchbackfn_leave_requests".close_guard());
   END IF;
   _ignored := CASE WHEN false THEN "switchbackfn_leave_requests".require_no_large_object() END;
@@ -8941,11 +9574,16 @@ BEGIN
     FROM "switchbackfn_leave_requests".survey_locks(0 IS NULL AND coalesce(current_setting('switchback.held_1038803020', true), '') = '');
   END IF;
   _prepares := "switchbackfn_leave_requests".must_prepare(_wrote_own_tables);
-  _packed := "switchbackfn_leave_requests".pack(_links[1], _keys,
-                          CASE WHEN coalesce(_lone, '') = '' THEN array_fill(_own, ARRAY[cardinality(_keys)]) END);
+  IF _packed.size IS NULL THEN
+    _packed := "switchbackfn_leave_requests".pack(_links[1], _keys, CASE WHEN coalesce(_lone, '') = '' THEN array_fill(_own, ARRAY[cardinality(_keys)]) END);
+  END IF;
   _ignored := CASE WHEN octet_length(_packed.records) > 16777216 THEN "switchbackfn_leave_requests".require_portable(_keys) END;
   _packed.sequences := coalesce(_numbers, _packed.sequences);
-  RETURN "switchbackfn_leave_requests".seal_packed(_links[1], _packed, _steps, _prepares, _is_apart, _gaps);
+  _sealed := "switchbackfn_leave_requests".seal_packed(_links[1], _packed, _steps, _prepares, _is_apart, _gaps);
+  IF _packed.settled IS NOT NULL THEN
+    PERFORM "switchbackfn_leave_requests".end_parts(_own);
+  END IF;
+  RETURN _sealed;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.seal_held() RETURNS switchbackfn_leave_requests.sealing
@@ -8984,7 +9622,9 @@ CREATE FUNCTION switchbackfn_leave_requests.seal_packed(_link integer, _packed s
 DECLARE
   _run bigint := (SELECT admitted_at FROM "switchbackmv_leave_requests".links WHERE link = _link);
   _own bigint := pg_current_xact_id()::text;
-  _innermost bigint := "switchbackfn_leave_requests".note_changed(_link, _packed.keys::"switchbackfn_leave_requests".key[])::text;
+  -- A lone routed write has no units, and no savepoint.
+  _noted "switchbackfn_leave_requests".unplaced := CASE WHEN _packed.units IS NOT NULL THEN "switchbackfn_leave_requests".note_unplaced(_link, _own, _packed.keys) END;
+  _innermost bigint := _noted.writer::text;
   -- An error under a savepoint frees only what was locked there. So the slot gets the xid of the innermost one.
   _xid bigint := _own + coalesce(_innermost - _own & 4294967295, 0);
   _parcel bytea := convert_to(_packed::text, getdatabaseencoding()) || '\x00'::bytea
@@ -9000,7 +9640,13 @@ CASE WHEN current_setting('client_min_messages') = 'error' THEN set_config('clie
     -- It frees the rows of a holder that is paused or cut off, once the landing has had its time.
     set_config('idle_in_transaction_session_timeout', _hold_millis::text, true),
     "switchbackfn_leave_requests".take_slot(_link, CASE WHEN _prepares THEN -_xid ELSE _xid END, _is_apart, _gaps));
+  _place bigint := "switchbackfn_leave_requests".count_up('"switchbackmv_leave_requests".places', _packed.size);
 BEGIN
+  IF _innermost IS NULL THEN
+    INSERT INTO "switchbackmv_leave_requests".journal VALUES (_link, _place, _packed.keys);
+  ELSE
+    UPDATE "switchbackmv_leave_requests".journal SET place = _place WHERE ctid = _noted.at;
+  END IF;
   RETURN _sealed;
 END $$;
 
@@ -9259,9 +9905,10 @@ CREATE FUNCTION switchbackfn_leave_requests.slot_entry(_xid bigint, _link intege
 
 CREATE FUNCTION switchbackfn_leave_requests.slots() RETURNS oid[]
     LANGUAGE plpgsql IMMUTABLE
+    SET search_path TO 'pg_catalog', 'pg_temp'
     AS $$
 BEGIN
-  RETURN ARRAY(SELECT to_regclass(concat('"switchbackmv_leave_requests"', '.slot_', n))::oid FROM generate_series(0, 256) n);
+  RETURN "switchbackfn_leave_requests".find_slots();
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.slots_of(_link integer) RETURNS TABLE(number integer, xid bigint, keeps_locks boolean)
@@ -9333,8 +9980,10 @@ BEGIN
   RETURN (
     SELECT jsonb_build_object('layout', (SELECT layout FROM "switchback_leave_requests".state), 'old', false, 'gaps', _gaps,
                               'latch', '"switchbacksql_leave_requests"' || '.' || _latch, 'pass_digest', _pass_digest, 'gives_alibis', true, 'notes_notifying', true,
+                              'takes_deploys', to_regproc('"switchbackfn_leave_requests"' || '.begin_deploy') IS NOT NULL,
                               'fires_in_turns', CASE WHEN false THEN false ELSE "switchbackfn_leave_requests".may_fire_in_turns() END, 'links', jsonb_agg(l))
-    FROM (SELECT link, bool_and(authority) AS open, bool_and(alone) AS alone, array_agg(epoch ORDER BY bucket) AS epochs
+    FROM (SELECT link, bool_and(authority) AND NOT EXISTS (TABLE "switchbackmv_leave_requests".offered_deploy) AS open,
+                 bool_and(alone) AS alone, array_agg(epoch ORDER BY bucket) AS epochs
           FROM "switchbackfn_leave_requests".readable_fences GROUP BY link) l);
 END $$;
 
@@ -9346,6 +9995,12 @@ BEGIN
 EXCEPTION WHEN invalid_parameter_value THEN
   RETURN 'aborted';
 END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.status_of(_xid bigint, _given bigint) RETURNS text
+    LANGUAGE sql
+    AS $$
+  SELECT CASE WHEN _xid < _given THEN pg_xact_status(_xid::text::xid8) ELSE "switchbackfn_leave_requests".status_of(_xid) END
+$$;
 
 CREATE FUNCTION switchbackfn_leave_requests.step_past(_sequence regclass, _value bigint) RETURNS void
     LANGUAGE plpgsql
@@ -10539,8 +11194,11 @@ BEGIN
     _ignored := "switchbackfn_leave_requests".require_shareable(_lands => true);
   END IF;
   -- A lone routed write has no units. It changes no key, so a delete of its is never half of that.
-  _refusal := "switchbackfn_leave_requests".store_whole(_link, _items,
-                                  CASE WHEN _parcel.units IS NULL THEN 'always' ELSE 'alone' END, _steps);
+  IF _parcel.settled IS NULL THEN
+    _refusal := "switchbackfn_leave_requests".store_whole(_link, _items, CASE WHEN _parcel.units IS NULL THEN 'always' ELSE 'alone' END, _steps);
+  ELSE
+    _refusal := "switchbackfn_leave_requests".store_parts(_parcel);
+  END IF;
   IF _refusal.reason IS NOT NULL THEN
     RETURN _refusal;
   END IF;
@@ -10561,16 +11219,8 @@ DECLARE
   _before "switchbackfn_leave_requests".tie[] := CASE WHEN _tables IS NOT NULL THEN "switchbackfn_leave_requests".ties(_tables) END;
   _ignored text := concat(CASE WHEN _replace THEN "switchbackfn_leave_requests".store_exactly(_keys, '{}') END,
                           "switchbackfn_leave_requests".store_exactly(_keys, _records));
-  _tie text;
 BEGIN
-  IF _tables IS NULL THEN
-    RETURN;
-  END IF;
-  SELECT label INTO _tie FROM "switchbackfn_leave_requests".written_since(_before, _tables)
-  WHERE acts_on_delete AND parent_lost AND child_changed AND (_replace OR _cascades = 'never' OR _cascades = 'alone' AND parent_gained);
-  IF FOUND THEN
-    RAISE restrict_violation USING MESSAGE = format('storing it would set off the ON DELETE action of %s', _tie);
-  END IF;
+  _ignored := CASE WHEN _tables IS NOT NULL THEN "switchbackfn_leave_requests".require_no_action(_before, _tables, _replace, _cascades) END;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.store_whole(_link integer, _items switchbackfn_leave_requests.item[], _cascades text, _steps switchbackfn_leave_requests.step[]) RETURNS switchbackfn_leave_requests.refusal
@@ -10591,14 +11241,7 @@ BEGIN
   SELECT array_agg(key), array_agg(record) INTO _keys, _records FROM unnest(_items);
   FOREACH _replace IN ARRAY '{false, true}'::boolean[] LOOP
     BEGIN
-      _ignored := "switchbackfn_leave_requests".require_fit(_items);
-      IF "switchbackfn_leave_requests".owes() THEN
-        PERFORM "switchbackfn_leave_requests".save_owed(_keys);
-      END IF;
-      _loads := CASE WHEN "switchbackfn_leave_requests".held_loads() IS NOT NULL THEN "switchbackfn_leave_requests".save_loaded(_keys) END;
-      IF "switchbackfn_leave_requests".set_versions(_items) < cardinality(_items) THEN
-        RAISE serialization_failure USING MESSAGE = 'the old store has a later write of one of its records';
-      END IF;
+      _loads := "switchbackfn_leave_requests".take_versions(_items);
       _ignored := CASE WHEN _cascades = 'always' AND NOT _replace THEN "switchbackfn_leave_requests".store_one(_keys[1], _records[1])
                        ELSE "switchbackfn_leave_requests".put(_keys, _records, _replace, _cascades, _steps) END;
       IF ("switchbackfn_leave_requests".held_loads())[1] IS DISTINCT FROM _loads THEN
@@ -10714,10 +11357,12 @@ CREATE FUNCTION switchbackfn_leave_requests.survey_locks(_asks_if_apart boolean,
     LANGUAGE plpgsql
     AS $_$
 BEGIN
-  IF NOT "switchbackfn_leave_requests".may_have_written_others() AND (NOT _asks_if_apart OR "switchbackfn_leave_requests".has_only_written()) THEN
+  IF NOT "switchbackfn_leave_requests".may_have_written_others() THEN
     wrote_own_tables := false;
-    is_apart := _asks_if_apart;
-    RETURN;
+    is_apart := _asks_if_apart AND NOT "switchbackfn_leave_requests".may_have_declined() AND "switchbackfn_leave_requests".has_only_written();
+    IF is_apart IS NOT NULL THEN
+      RETURN;
+    END IF;
   END IF;
   SELECT bool_or(
       -- A session's first temporary table empties the schema that an earlier session left, and locks it for that.
@@ -10800,7 +11445,7 @@ BEGIN
               ELSE NOT EXISTS (SELECT FROM "switchbackfn_leave_requests".altered_forms WHERE changes_records) END;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.take(_link integer, _limit integer, _first text[], OUT admitted_at bigint, OUT reconciling boolean, OUT alone boolean, OUT epochs bigint[], OUT more boolean, OUT parcel switchbackfn_leave_requests.parcel, OUT covered integer, OUT held integer[], OUT owes_ceilings boolean) RETURNS record
+CREATE FUNCTION switchbackfn_leave_requests.take(_link integer, _limit integer, _first text[], _cursor text DEFAULT NULL::text, OUT admitted_at bigint, OUT reconciling boolean, OUT alone boolean, OUT epochs bigint[], OUT more boolean, OUT parcel switchbackfn_leave_requests.parcel, OUT covered integer, OUT held integer[], OUT owes_ceilings boolean, OUT cursor text, OUT deposited bigint[]) RETURNS record
     LANGUAGE plpgsql STABLE
     SET search_path TO '$user', 'public', 'pg_temp'
     SET "TimeZone" TO 'UTC'
@@ -10832,13 +11477,26 @@ DECLARE
   _whole record;
   _oldest xid8;
   _spans_links boolean;
+  _stamp bigint;
 BEGIN
-  SELECT bool_and(f.alone), array_agg(f.epoch ORDER BY f.bucket) INTO alone, epochs FROM "switchbackfn_leave_requests".valid_fences f WHERE link = _link;
+  SELECT bool_and(f.alone), array_agg(f.epoch ORDER BY f.bucket), max(stamp) INTO alone, epochs, _stamp FROM "switchbackfn_leave_requests".valid_fences f WHERE link = _link;
   IF take.epochs IS NULL THEN
     PERFORM "switchbackfn_leave_requests".require_valid(_link);
   END IF;
   SELECT l.admitted_at, l.reconciling INTO admitted_at, reconciling FROM "switchbackmv_leave_requests".links l WHERE link = _link;
   _oldest := "switchbackfn_leave_requests".oldest_poster(_link);
+  IF false AND NOT reconciling THEN
+    -- A restart of either server ends a stamp.
+    parcel := "switchbackfn_leave_requests".pack_images(_oldest, CASE WHEN starts_with(_cursor, _stamp || ' ') THEN split_part(_cursor, ' ', 2) END::pg_snapshot,
+                                  _limit, _stamp);
+    IF (parcel).size IS NOT NULL THEN
+      more := false;
+      cursor := concat(_stamp, ' ', pg_current_snapshot());
+      owes_ceilings := CASE WHEN true THEN "switchbackfn_leave_requests".owes_ceilings(_link, (parcel).size > 0) END;
+      parcel := CASE WHEN (parcel).size > 0 THEN "switchbackfn_leave_requests".with_other_moves(_link, parcel) END;
+      RETURN;
+    END IF;
+  END IF;
   _keys := ARRAY(SELECT ROW(k1, k2)::"switchbackfn_leave_requests".key FROM "switchbackmv_leave_requests".outbox WHERE link + 0 = _link AND poster >= _oldest
                  ORDER BY poster LIMIT _limit);
   IF cardinality(_keys) = _limit THEN
@@ -10856,12 +11514,20 @@ BEGIN
       RETURN;
     END IF;
   END IF;
-  IF cardinality(_keys) > 1 THEN
+  IF cardinality(_keys) > 1 AND NOT (false AND more) THEN
     _fitting := coalesce("switchbackfn_leave_requests".parcelful(_keys), cardinality(_keys));
     more := more OR _fitting < cardinality(_keys);
     _keys := _keys[:_fitting];
   END IF;
-  IF more OR _spans_links THEN
+  IF false AND more AND NOT reconciling THEN
+    SELECT CASE WHEN b._keys IS NOT NULL THEN b._large END, b._keys INTO deposited, _awaited FROM "switchbackfn_leave_requests".beside_deposit(_link, _oldest, _limit) b;
+  END IF;
+  IF _awaited IS NOT NULL THEN
+    held := '{}';
+    owes_ceilings := CASE WHEN true THEN "switchbackfn_leave_requests".owes_ceilings(_link, _awaited <> '{}') END;
+    parcel := CASE WHEN _awaited <> '{}' THEN "switchbackfn_leave_requests".pack(_link, _awaited, NULL) END;
+  ELSIF more OR _spans_links THEN
+    _keys := CASE WHEN false THEN _keys[:coalesce("switchbackfn_leave_requests".parcelful(_keys), _limit)] ELSE _keys END;
     SELECT array_agg(key ORDER BY place), array_agg(place ORDER BY place) INTO _awaited, _places
     FROM (SELECT ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key AS key, min(k.ordinality) AS place FROM unnest("switchbackfn_leave_requests".keys_of(_first)) WITH ORDINALITY k
           WHERE EXISTS (SELECT FROM "switchbackmv_leave_requests".outbox t WHERE link = _link AND t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) GROUP BY 1) unsettled;
@@ -10947,19 +11613,35 @@ BEGIN
   PERFORM "switchbackfn_leave_requests".require_reconciling(_link, _readmit), "switchbackfn_leave_requests".raise_horizon(_link, _epochs, _counters);
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.take_permit(_link integer, _xid bigint) RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  FOR _step IN 1 .. 64 LOOP
+    IF pg_try_advisory_xact_lock(4461624999284834304 + _link * 64 + (abs(_xid) + _step) % 64) THEN
+      RETURN true;
+    END IF;
+  END LOOP;
+  RETURN false;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.take_slot(_link integer, _xid bigint, _is_apart boolean, _gaps bigint) RETURNS void
     LANGUAGE plpgsql
     AS $$
 DECLARE
   _number integer := 0;
+  _given bigint := "switchbackfn_leave_requests".given_xids();
+  _has_permit boolean := "switchbackfn_leave_requests".take_permit(_link, _xid);
+  _none_is_lost boolean := "switchbackfn_leave_requests".none_is_lost();
   _slot regclass;
+  _last bigint;
   _pauses integer := 0;
   _ignored text;
 BEGIN
   LOOP
     _number := _number + 1;
     _slot := "switchbackfn_leave_requests".slot(_number);
-    IF _slot IS NULL OR _number = 64 + 1 AND "switchbackfn_leave_requests".has_its_share(_link) THEN
+    IF _slot IS NULL OR NOT _has_permit THEN
       _pauses := _pauses + 1;
       IF _pauses > 500 THEN
         RAISE serialization_failure USING MESSAGE = 'switchback: too many commits are waiting for the old store',
@@ -10967,11 +11649,17 @@ BEGIN
       END IF;
       _number := 0;
       _ignored := concat("switchbackfn_leave_requests".require_none_missed(_link, _gaps), pg_sleep(0.002));
-    ELSIF NOT "switchbackfn_leave_requests".is_lost("switchbackfn_leave_requests".xid_in("switchbackfn_leave_requests".in_slot(_number))) THEN
-      IF pg_try_advisory_xact_lock(1398227473, _slot::integer) THEN
-        EXIT WHEN NOT "switchbackfn_leave_requests".is_lost("switchbackfn_leave_requests".xid_in("switchbackfn_leave_requests".in_slot(_number)));
-      END IF;
+      _has_permit := _has_permit OR "switchbackfn_leave_requests".take_permit(_link, _xid);
+      _none_is_lost := "switchbackfn_leave_requests".none_is_lost();
+      CONTINUE;
     END IF;
+    IF NOT _none_is_lost THEN
+      _last := "switchbackfn_leave_requests".xid_in("switchbackfn_leave_requests".in_slot(_number));
+      CONTINUE WHEN _last > 0 AND "switchbackfn_leave_requests".status_of(_last, _given) IN ('in progress', 'aborted');
+    END IF;
+    CONTINUE WHEN NOT pg_try_advisory_xact_lock(1398227473, _slot::integer);
+    _last := "switchbackfn_leave_requests".xid_in("switchbackfn_leave_requests".in_slot(_number));
+    EXIT WHEN (_last > 0 AND "switchbackfn_leave_requests".status_of(_last, _given) = 'aborted') IS NOT TRUE;
   END LOOP;
   WHILE "switchbackfn_leave_requests".in_slot(0) < _number LOOP
     _ignored := "switchbackfn_leave_requests".count_up("switchbackfn_leave_requests".slot(0), 1);
@@ -11041,6 +11729,25 @@ BEGIN
     PERFORM "switchbackfn_leave_requests".draw_from_note(_passed.uncalled);
     PERFORM "switchbackfn_leave_requests".next_round("switchbackfn_leave_requests".noted_round());
   END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.take_versions(_items switchbackfn_leave_requests.item[]) RETURNS text
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _ignored text := "switchbackfn_leave_requests".require_fit(_items);
+  _loads text;
+BEGIN
+  IF "switchbackfn_leave_requests".owes() THEN
+    PERFORM "switchbackfn_leave_requests".save_owed(ARRAY(SELECT key FROM unnest(_items)));
+  END IF;
+  IF "switchbackfn_leave_requests".held_loads() IS NOT NULL THEN
+    _loads := "switchbackfn_leave_requests".save_loaded(ARRAY(SELECT key FROM unnest(_items)));
+  END IF;
+  IF "switchbackfn_leave_requests".set_versions(_items) < cardinality(_items) THEN
+    RAISE serialization_failure USING MESSAGE = 'the old store has a later write of one of its records';
+  END IF;
+  RETURN _loads;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.tell_listed(_after switchbackfn_leave_requests.key, _upto switchbackfn_leave_requests.key) RETURNS void
@@ -11155,6 +11862,9 @@ BEGIN
   DELETE FROM "switchbackmv_leave_requests".decisions
   WHERE ctid = ANY (ARRAY(SELECT ctid FROM "switchbackmv_leave_requests".decisions
     WHERE link = _link AND place <= _marked FOR UPDATE SKIP LOCKED));
+  IF false THEN
+    PERFORM "switchbackfn_leave_requests".forget_stale_parts();
+  END IF;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.truncated() RETURNS trigger
@@ -11269,8 +11979,7 @@ CREATE FUNCTION switchbackfn_leave_requests.unfinished(_link integer) RETURNS TA
     LANGUAGE plpgsql
     AS $$
 BEGIN
-  RETURN QUERY SELECT * FROM "switchbackfn_leave_requests".in_flight(_link);
-  PERFORM "switchbackfn_leave_requests".give_up_idle_slots();
+  RETURN QUERY SELECT u.run, u.xid, u.state, u.millis, u.slot FROM "switchbackfn_leave_requests".with_unfinished(ARRAY[_link]) u;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.unfit_and_added(_unfit text, _added switchbackfn_leave_requests.addition[]) RETURNS text
@@ -11538,7 +12247,8 @@ BEGIN
   END IF;
   RETURN ARRAY(
     SELECT seqrelid::regclass::text FROM pg_sequence
-    WHERE CASE WHEN pg_stat_get_xact_blocks_fetched(seqrelid) > 0 OR seqcache > 1 OR (SELECT NOT current_setting('track_counts')::boolean)
+    WHERE CASE WHEN seqrelid = ANY ("switchbackfn_leave_requests".slots()) THEN false
+               WHEN pg_stat_get_xact_blocks_fetched(seqrelid) > 0 OR seqcache > 1 OR (SELECT NOT current_setting('track_counts')::boolean)
                THEN seqrelid::regclass::text = ANY (ARRAY['public.leave_requests_id_seq']::text[]) END);
 END $$;
 
@@ -11664,8 +12374,9 @@ DECLARE
 BEGIN
   PERFORM "switchbackfn_leave_requests".require_reconciling(_link, _epoch);
   SELECT count(*), NULL, array_agg(ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key), array_agg(coalesce(v.epoch, 0)), array_agg(coalesce(v.counter, 0)) INTO _parcel
-  FROM unnest(_keys::"switchbackfn_leave_requests".key[]) k LEFT JOIN LATERAL (SELECT epoch, counter FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) v ON true
-  WHERE NOT _living OR "switchbackfn_leave_requests".has_record(ROW(k."k1", k."k2"));
+  FROM unnest(_keys::"switchbackfn_leave_requests".key[], CASE WHEN _living THEN "switchbackfn_leave_requests".have_roots(_keys::"switchbackfn_leave_requests".key[]) END) k(k1, k2, present)
+  LEFT JOIN LATERAL (SELECT epoch, counter FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) v ON true
+  WHERE NOT _living OR k.present OR "switchbackfn_leave_requests".has_record(ROW(k."k1", k."k2"));
   RETURN _parcel;
 END $$;
 
@@ -11706,8 +12417,13 @@ CREATE FUNCTION switchbackfn_leave_requests.warm_sealing(_link integer, _keys sw
     LANGUAGE plpgsql
     AS $$
 BEGIN
-  PERFORM "switchbackfn_leave_requests".has_written_own_tables(), "switchbackfn_leave_requests".has_orphan(_link), "switchbackfn_leave_requests".hold_written('{}'), "switchbackfn_leave_requests".close_guard(),
-          "switchbackfn_leave_requests".pack(_link, _keys, NULL), "switchbackfn_leave_requests".seal("switchbackfn_leave_requests".gaps(_link), NULL);
+  PERFORM "switchbackfn_leave_requests".has_written_own_tables(), "switchbackfn_leave_requests".has_only_written(), "switchbackfn_leave_requests".hold_written('{}'), "switchbackfn_leave_requests".close_guard(),
+          "switchbackfn_leave_requests".pack(_link, _keys, NULL), "switchbackfn_leave_requests".seal("switchbackfn_leave_requests".gaps(_link), NULL), "switchbackfn_leave_requests".forget_added('{}'),
+          "switchbackfn_leave_requests".require_two_copies("switchbackfn_leave_requests".changed_part()), "switchbackfn_leave_requests".must_prepare(false);
+  IF true THEN
+    PERFORM "switchbackfn_leave_requests".untold_numbers(), "switchbackfn_leave_requests".has_untold('{}', true), "switchbackfn_leave_requests".require_in_blocks(ARRAY['public.leave_requests_id_seq']::text[]), "switchbackfn_leave_requests".strayed(ARRAY['public.leave_requests_id_seq']::text[]);
+  END IF;
+  PERFORM "switchbackfn_leave_requests".require_no_orphan(_link), "switchbackfn_leave_requests".require_none_missed(_link, "switchbackfn_leave_requests".gaps(_link));
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.warm_traffic(_link integer) RETURNS void
@@ -11851,6 +12567,10 @@ BEGIN
   RETURN "switchbackfn_leave_requests".unfit_and_added(_unfit, _added);
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.with_amendment(_basis text) RETURNS text
+    LANGUAGE sql STABLE
+    RETURN ((_basis || ' '::text) || (switchbackfn_leave_requests.amendment())::text);
+
 CREATE FUNCTION switchbackfn_leave_requests.with_hstore_texts(_fields jsonb, _names text[]) RETURNS jsonb
     LANGUAGE plpgsql STABLE
     AS $$
@@ -11906,20 +12626,12 @@ BEGIN
   RETURN _parcel;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.with_unfinished(_links integer[]) RETURNS SETOF integer
+CREATE FUNCTION switchbackfn_leave_requests.with_unfinished(_links integer[]) RETURNS SETOF switchbackfn_leave_requests.unended
     LANGUAGE plpgsql
     AS $$
-DECLARE
-  _slotted integer[] := ARRAY(
-    SELECT "switchbackfn_leave_requests".link_in(entry) FROM generate_series(1, "switchbackfn_leave_requests".in_slot(0)::integer) n, "switchbackfn_leave_requests".in_slot(n) entry
-    WHERE entry <> 0 AND "switchbackfn_leave_requests".status_of(abs("switchbackfn_leave_requests".xid_in(entry))) IN ('in progress', 'aborted'));
-  _prepared text[] := ARRAY(SELECT gid FROM pg_prepared_xact() WHERE starts_with(gid, 'switchback:leave_requests:'));
 BEGIN
-  RETURN QUERY SELECT link FROM unnest(_links) link
-    WHERE link = ANY (_slotted) OR EXISTS (SELECT FROM unnest(_prepared) gid WHERE starts_with(gid, concat('switchback:leave_requests:', link, ':')));
-  IF NOT FOUND THEN
-    PERFORM "switchbackfn_leave_requests".give_up_idle_slots();
-  END IF;
+  RETURN QUERY SELECT * FROM "switchbackfn_leave_requests".in_flight(_links);
+  PERFORM "switchbackfn_leave_requests".give_up_idle_slots();
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.withdraw(_link integer) RETURNS switchbackfn_leave_requests.parcel
@@ -12039,7 +12751,7 @@ BEGIN
   SELECT array_agg(ROW(k."k1", k."k2", n, round, kind, epoch, k.epoch IS DISTINCT FROM (SELECT f.epoch FROM "switchbackfn_leave_requests".valid_fences f WHERE f.slice = ((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer AND f.authority), body::jsonb,
                        string_to_array(if_match, ','), string_to_array(if_none_match, ','))::"switchbackfn_leave_requests".operation ORDER BY k1, k2),
          CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
-("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"))) THEN "switchbackfn_leave_requests".deferred_triggers() END
+("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"))) THEN "switchbackfn_leave_requests".head_deferred_triggers() END
   INTO _asked, _deferred
   FROM (SELECT *, CASE WHEN -- The scan is planned away. What stays is that the plan depends on the tables.
 ("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"))) AND NOT _atomic THEN row_number() OVER (PARTITION BY k1, k2 ORDER BY n) ELSE n END AS round
@@ -12185,6 +12897,7 @@ DECLARE
   _bypassed boolean;
   _bypass text;
   _commands cid;
+  _deferred text;
   _found record;
 BEGIN
   SELECT f.epoch, f.mark, -- The scan is planned away. What stays is its lock, which keeps new rules out, and that the plan depends on the table.
@@ -12298,7 +13011,11 @@ CASE WHEN t."note" = _given."note" THEN t."note" ELSE _given."note" END, "revisi
   ON CONFLICT (k1, k2) DO UPDATE SET epoch = _fence, counter = greatest(v.counter + 1, excluded.counter), mirrored = 0
 
   WHERE _answer.counter IS NULL OR greatest(v.counter, coalesce(pg_sequence_last_value('"switchbackmv_leave_requests".floor'), 0)) = _answer.counter
-  RETURNING epoch, counter, cmin INTO _answer.epoch, _answer.counter, _commands;
+  RETURNING epoch, counter, cmin,
+    -- A quiet row's insert or update sets no trigger off, but its mirror may.
+    CASE WHEN false OR (_stored OR _quiet AND _answer.outcome = 'CREATED') IS NOT TRUE THEN concat(CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
+("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"))) THEN "switchbackfn_leave_requests".head_deferred_triggers() END) END
+  INTO _answer.epoch, _answer.counter, _commands, _deferred;
   IF NOT FOUND THEN
     RAISE serialization_failure USING MESSAGE = 'another writer came first';
   END IF;
@@ -12328,8 +13045,9 @@ CASE WHEN t."note" = _given."note" THEN t."note" ELSE _given."note" END, "revisi
       _ignored := "switchbackfn_leave_requests".store_old_one(k, _given);
     END IF;
     IF _stored IS NOT TRUE THEN
-      PERFORM "switchbackfn_leave_requests".fire_deferred(names) FROM (SELECT CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
-("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"))) THEN "switchbackfn_leave_requests".deferred_triggers() END AS names OFFSET 0) found WHERE names IS NOT NULL;
+      PERFORM "switchbackfn_leave_requests".fire_deferred(names) FROM (SELECT -- _deferred is what the first asking found: '' for none, or null if there was no asking.
+CASE WHEN -- The scan is planned away. What stays is that the plan depends on the tables.
+("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"))) THEN NULL WHEN _deferred IS DISTINCT FROM '' OR "switchbackfn_leave_requests".defers_when_planned() THEN "switchbackfn_leave_requests".deferred_triggers() END AS names OFFSET 0) found WHERE names IS NOT NULL;
     END IF;
 
     IF _stored IS NOT TRUE THEN
@@ -12518,14 +13236,14 @@ GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500;
   RETURN NULL;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.written_catalog() RETURNS text
+CREATE FUNCTION switchbackfn_leave_requests.written_catalog(_excepted regclass[] DEFAULT '{}'::regclass[]) RETURNS text
     LANGUAGE plpgsql
     AS $$
 DECLARE
   _catalog regclass;
   _is_written boolean;
 BEGIN
-  FOR _catalog IN SELECT * FROM "switchbackfn_leave_requests".touched("switchbackfn_leave_requests".catalogs(false)) LOOP
+  FOR _catalog IN SELECT * FROM "switchbackfn_leave_requests".touched("switchbackfn_leave_requests".catalogs(false)) id WHERE id <> ALL (_excepted) LOOP
     IF pg_stat_get_xact_tuples_deleted(_catalog) > 0 OR NOT has_table_privilege(_catalog, 'SELECT') THEN
       _is_written := current_setting('track_counts');
     ELSE
@@ -12707,8 +13425,10 @@ BEGIN
     RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: this server is a standby';
   END IF;
   admission := "switchbackfn_leave_requests".standing_for_port() || jsonb_build_object(
-    'gate', _gate || '.gate', 'has_neighbours', EXISTS (SELECT FROM "switchbacksql_leave_requests".neighbours()), 'keeps_new_tables', false,
+    'gate', _gate || '.gate', 'has_neighbours', EXISTS (SELECT FROM "switchbacksql_leave_requests".neighbours()), 'keeps_new_tables', false, 'names_rows', false,
     'type_numbers', (SELECT md5(string_agg(digest, '' ORDER BY place, origin)) FROM "switchback_leave_requests".type_numbers WHERE home = tableoid),
+    'awaits_standbys', current_setting('synchronous_standby_names') <> '' AND current_setting('synchronous_commit') NOT IN ('off', 'local'),
+    'commit_check', to_regtype('"switchbacksql_leave_requests"' || '.commit_check')::oid::bigint,
     'checks_every_commit', false OR current_setting('synchronous_standby_names') <> ''
                            OR current_setting('default_transaction_isolation') NOT LIKE 'read%committed');
   -- Names go as hex, since the session may have any encoding.
@@ -12959,20 +13679,13 @@ CREATE FUNCTION switchbacksql_leave_requests.met_unsettled_table(_links integer[
     SET xmloption TO 'content'
     SET lc_monetary TO 'C'
     AS $$
-DECLARE
-  _relations oid[];
-  _locked oid[];
 BEGIN
   IF "switchbackfn_leave_requests".has_untold_numbers() OR "switchbackfn_leave_requests".may_be_ahead(_links) THEN
     RETURN true;
   ELSIF NOT "switchbackfn_leave_requests".has_unsettled(_links) THEN
     RETURN false;
   END IF;
-  _relations := "switchbackfn_leave_requests".unsettled_relations(_links);
-  _locked := ARRAY(SELECT relation FROM pg_lock_status() WHERE pid = pg_backend_pid() AND locktype = 'relation'
-                                                           AND mode <> 'SIReadLock');
-  RETURN NOT current_setting('track_counts')::boolean OR EXISTS (
-    SELECT FROM unnest(_relations) id WHERE id = ANY (_locked) OR pg_stat_get_xact_numscans(id) > 0);
+  RETURN "switchbackfn_leave_requests".has_used_any("switchbackfn_leave_requests".unsettled_relations(_links));
 END $$;
 
 CREATE FUNCTION switchbacksql_leave_requests.mirror_read() RETURNS jsonb
@@ -13233,11 +13946,13 @@ BEGIN
   IF false OR pg_current_xact_id_if_assigned() IS NOT NULL THEN
     RETURN;
   END IF;
+  -- A few at a time. Hundreds come together, and each would get as much of the processors as the agent does.
+  PERFORM set_config('lock_timeout', '12s', true), pg_advisory_xact_lock(1398227474, pg_backend_pid() % 4), set_config('lock_timeout', '100ms', true);
   PERFORM pg_advisory_xact_lock_shared(1398227457, 1038803020), "switchbackfn_leave_requests".require_no_rewrite(tables, false) FROM "switchback_leave_requests".state;
   _link := (SELECT min(link) FROM "switchbackmv_leave_requests".links);
   _keys := "switchbackfn_leave_requests".keys_between(NULL, NULL, 1);
   PERFORM "switchbackfn_leave_requests".warm_sealing(_link, _keys), "switchbackfn_leave_requests".read_out(_keys), "switchbackfn_leave_requests".bump('{}', 1), "switchbackfn_leave_requests".written_catalog();
-  PERFORM "switchbackfn_leave_requests".enter_slices(false, '{}');
+  PERFORM "switchbacksql_leave_requests".seal(0, ''), "switchbackfn_leave_requests".enter_slices(false, '{}');
 EXCEPTION WHEN SQLSTATE 'SB421' THEN
   NULL;
 END $$;
@@ -13939,6 +14654,11 @@ CREATE VIEW switchbackfn_leave_requests.given_keys AS
    FROM switchbackfn_leave_requests.carried
   WHERE ((carried.kind = 'constraint'::text) AND (carried.amendment = '-1'::integer));
 
+CREATE TABLE switchbackfn_leave_requests.heads (
+);
+
+ALTER TABLE ONLY switchbackfn_leave_requests.heads REPLICA IDENTITY FULL;
+
 CREATE TABLE switchbackfn_leave_requests.held_back (
     k1 bigint NOT NULL,
     k2 bigint NOT NULL,
@@ -13962,7 +14682,8 @@ CREATE TABLE switchbackmv_leave_requests.links (
     round bigint DEFAULT 0 NOT NULL,
     round_fingerprint text,
     verified_round bigint DEFAULT 0 NOT NULL,
-    verdict_fingerprint text
+    verdict_fingerprint text,
+    given_up_at bigint
 );
 
 CREATE TABLE switchbackmv_leave_requests.misfits (
@@ -14211,7 +14932,9 @@ CREATE TABLE switchbackfn_leave_requests.steps (
     k2 bigint NOT NULL,
     rekeyed boolean NOT NULL,
     ended boolean DEFAULT false NOT NULL,
-    record text
+    record text,
+    epoch bigint,
+    counter bigint
 );
 
 CREATE VIEW switchbackfn_leave_requests.summed_up AS
@@ -14312,6 +15035,13 @@ CREATE VIEW switchbackfn_leave_requests."wait for contract of extract-leave, or 
             leave_requests.revision
            FROM public.leave_requests) r;
 
+CREATE SEQUENCE switchbackfn_leave_requests.whole_below
+    START WITH 0
+    INCREMENT BY 1
+    MINVALUE 0
+    NO MAXVALUE
+    CACHE 1;
+
 CREATE VIEW switchbackgate_leave_requests_xxxxxxx.gate AS
  SELECT;
 
@@ -14346,6 +15076,12 @@ CREATE TABLE switchbackmv_leave_requests.decisions (
     xid bigint NOT NULL,
     place bigint,
     reached boolean DEFAULT false NOT NULL
+);
+
+CREATE TABLE switchbackmv_leave_requests.deploys (
+    id uuid NOT NULL,
+    follows integer,
+    record text
 );
 
 CREATE TABLE switchbackmv_leave_requests.deposits (
@@ -14477,6 +15213,7 @@ CREATE TABLE switchbackmv_leave_requests.move (
     objects jsonb NOT NULL,
     strays text NOT NULL,
     built boolean DEFAULT false NOT NULL,
+    indexed boolean DEFAULT false NOT NULL,
     CONSTRAINT move_only_row_check CHECK (only_row)
 );
 
@@ -14489,6 +15226,13 @@ CREATE TABLE switchbackmv_leave_requests.newcomers (
 
 CREATE TABLE switchbackmv_leave_requests.newcomers_due (
     relation text NOT NULL
+);
+
+CREATE TABLE switchbackmv_leave_requests.offered_deploy (
+    only_row boolean DEFAULT true NOT NULL,
+    id uuid NOT NULL,
+    record text,
+    CONSTRAINT offered_deploy_only_row_check CHECK (only_row)
 );
 
 CREATE TABLE switchbackmv_leave_requests.outbox (
@@ -14521,6 +15265,14 @@ CREATE TABLE switchbackmv_leave_requests.port_writers (
     serializable boolean NOT NULL
 );
 
+CREATE TABLE switchbackmv_leave_requests.preloaded (
+    link integer NOT NULL,
+    k1 bigint NOT NULL,
+    k2 bigint NOT NULL,
+    epoch bigint NOT NULL,
+    counter bigint NOT NULL
+);
+
 CREATE SEQUENCE switchbackmv_leave_requests.put_back_at
     START WITH 0
     INCREMENT BY 1
@@ -14544,7 +15296,11 @@ CREATE TABLE switchbackmv_leave_requests.ranges (
     copied_records bigint DEFAULT 0 NOT NULL,
     verified_to text[],
     verified boolean DEFAULT false NOT NULL,
-    verified_records bigint DEFAULT 0 NOT NULL
+    verified_records bigint DEFAULT 0 NOT NULL,
+    loaded_to text[],
+    loaded boolean DEFAULT true NOT NULL,
+    loaded_under text,
+    agreed_in text
 )
 WITH (fillfactor='50');
 
@@ -15190,6 +15946,9 @@ ALTER TABLE ONLY switchbackmv_leave_requests.cuts
 ALTER TABLE ONLY switchbackmv_leave_requests.decisions
     ADD CONSTRAINT decisions_pkey PRIMARY KEY (link, run, xid);
 
+ALTER TABLE ONLY switchbackmv_leave_requests.deploys
+    ADD CONSTRAINT deploys_pkey PRIMARY KEY (id);
+
 ALTER TABLE ONLY switchbackmv_leave_requests.deposits
     ADD CONSTRAINT deposits_pkey PRIMARY KEY (link, part);
 
@@ -15241,11 +16000,17 @@ ALTER TABLE ONLY switchbackmv_leave_requests.newcomers_due
 ALTER TABLE ONLY switchbackmv_leave_requests.newcomers
     ADD CONSTRAINT newcomers_pkey PRIMARY KEY (id);
 
+ALTER TABLE ONLY switchbackmv_leave_requests.offered_deploy
+    ADD CONSTRAINT offered_deploy_pkey PRIMARY KEY (only_row);
+
 ALTER TABLE ONLY switchbackmv_leave_requests.pass
     ADD CONSTRAINT pass_pkey PRIMARY KEY (pass);
 
 ALTER TABLE ONLY switchbackmv_leave_requests.port_writers
     ADD CONSTRAINT port_writers_pkey PRIMARY KEY (role, serializable);
+
+ALTER TABLE ONLY switchbackmv_leave_requests.preloaded
+    ADD CONSTRAINT preloaded_pkey PRIMARY KEY (link, k1, k2);
 
 ALTER TABLE ONLY switchbackmv_leave_requests.raised_blocks
     ADD CONSTRAINT raised_blocks_pkey PRIMARY KEY (name);
@@ -15317,6 +16082,10 @@ ALTER TABLE switchback_leave_requests.fences ENABLE ALWAYS TRIGGER emptied;
 CREATE CONSTRAINT TRIGGER post_late AFTER INSERT ON switchbackfn_leave_requests.late_posts DEFERRABLE INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION switchbackfn_leave_requests.post_late();
 
 ALTER TABLE switchbackfn_leave_requests.late_posts ENABLE ALWAYS TRIGGER post_late;
+
+CREATE CONSTRAINT TRIGGER switchback_head AFTER INSERT ON switchbackfn_leave_requests.heads DEFERRABLE INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION switchbackfn_leave_requests.defer_again();
+
+ALTER TABLE switchbackfn_leave_requests.heads ENABLE ALWAYS TRIGGER switchback_head;
 
 ALTER TABLE switchbackfn_leave_requests.ignore_the_hint_and_wait_until_the_migration_ends
     ADD CONSTRAINT cascade_stop FOREIGN KEY (id) REFERENCES switchbackfn_leave_requests.cascade_stop(id);

@@ -101,6 +101,25 @@ CREATE TYPE switchbackfn_employees.shown AS (
 	pay_history jsonb
 );
 
+CREATE FUNCTION switchbacksql_employees.meet_standbys() RETURNS boolean
+    LANGUAGE plpgsql
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    AS $$
+BEGIN
+  PERFORM "switchbacksql_employees".before_commit();
+  IF current_setting('synchronous_commit') NOT IN ('off', 'local') THEN
+    RAISE INFO SQLSTATE 'SB009' USING MESSAGE = 'switchback: the server has synchronous standbys';
+  END IF;
+  RETURN true;
+END $$;
+
+CREATE DOMAIN switchbacksql_employees.commit_check AS boolean
+	CONSTRAINT commit_check_check CHECK (
+CASE current_setting('synchronous_standby_names'::text)
+    WHEN ''::text THEN true
+    ELSE switchbacksql_employees.meet_standbys()
+END);
+
 CREATE DOMAIN switchbacksql_employees.latch AS boolean
 	CONSTRAINT latch CHECK (true);
 
@@ -113,7 +132,7 @@ END $$;
 
 CREATE FUNCTION switchback_employees.is_at_home(token text) RETURNS boolean
     LANGUAGE sql STABLE
-    AS $$SELECT '"switchback_employees".boot'::pg_catalog.regclass::pg_catalog.oid OPERATOR(pg_catalog.=) 16462::pg_catalog.oid AND token OPERATOR(pg_catalog.<>) '' AND pg_catalog.starts_with(pg_catalog.pg_relation_filepath("switchback_employees".if_watched('"switchback_employees".fences', 'xxx')), 'base/13573/') IS TRUE$$;
+    AS $$SELECT '"switchback_employees".boot'::pg_catalog.regclass::pg_catalog.oid OPERATOR(pg_catalog.=) xxx::pg_catalog.oid AND token OPERATOR(pg_catalog.<>) '' AND pg_catalog.starts_with(pg_catalog.pg_relation_filepath("switchback_employees".if_watched('"switchback_employees".fences', 'xxx')), 'base/13573/') IS TRUE$$;
 
 CREATE FUNCTION switchback_employees.is_watched_now(_fences regclass, _armed_by text) RETURNS boolean
     LANGUAGE plpgsql
@@ -261,7 +280,7 @@ BEGIN
       _last "switchbackfn_employees".key :=
         (SELECT ROW(t."id")::"switchbackfn_employees".key FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[]) ORDER BY t."id" DESC LIMIT 1);
     BEGIN
-      IF _open.id IS NOT NULL AND _last.k1 IS NOT NULL
+      IF _open.copied AND _last.k1 IS NOT NULL
          AND (_open.after IS NULL OR _last > ("switchbackfn_employees".keys_of(_open.after))[1]) THEN
         UPDATE "switchback_employees".ranges SET upto = "switchbackfn_employees".parts_of(_last) WHERE true AND id = _open.id;
         INSERT INTO "switchback_employees".ranges (id, after, copied)
@@ -682,6 +701,19 @@ CASE WHEN NOT _shown AND _kind <> 'PUT' THEN 'NOT_FOUND'
   RETURN _answer;
 END $$;
 
+CREATE FUNCTION switchbackfn_employees.defer_again() RETURNS trigger
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _triggers text := current_setting('switchback.firing', true);
+BEGIN
+  IF strpos(_triggers, '.') > 0 THEN
+    EXECUTE format('SET CONSTRAINTS %s DEFERRED', _triggers);
+    PERFORM set_config('switchback.firing', "switchbackfn_employees".queue_head()::text, true);
+  END IF;
+  RETURN NULL;
+END $$;
+
 CREATE FUNCTION switchbackfn_employees.deferrable_rules(_tables regclass[]) RETURNS text
     LANGUAGE plpgsql
     AS $$
@@ -701,6 +733,20 @@ BEGIN
             has_schema_privilege(connamespace, 'USAGE') AND NOT pg_is_other_temp_schema(connamespace)
             AND (SELECT bool_and(pronamespace::regnamespace::text !~ '^"?switchback[a-z]*_') FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid WHERE tgconstraint = k.oid)
             AND (SELECT bool_and(condeferrable) FROM pg_constraint WHERE (conname, connamespace) = (k.conname, k.connamespace)) END);
+END $$;
+
+CREATE FUNCTION switchbackfn_employees.defers_now() RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RETURN (SELECT "switchbackfn_employees".deferred_triggers() IS NOT NULL);
+END $$;
+
+CREATE FUNCTION switchbackfn_employees.defers_when_planned() RETURNS boolean
+    LANGUAGE plpgsql IMMUTABLE
+    AS $$
+BEGIN
+  RETURN "switchbackfn_employees".defers_now();
 END $$;
 
 CREATE FUNCTION switchbackfn_employees.diagnose(k switchbackfn_employees.key) RETURNS text
@@ -1007,12 +1053,26 @@ DECLARE
        CASE WHEN "switchbackfn_employees".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', "switchbackfn_employees".own_style('IntervalStyle'), true) END,
        CASE WHEN "switchbackfn_employees".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', "switchbackfn_employees".own_style('bytea_output'), true) END);
 BEGIN
-  _ignored := "switchbackfn_employees".fire_now(_triggers);
-  EXECUTE format('SET CONSTRAINTS %s DEFERRED', _triggers);
+  _ignored := "switchbackfn_employees".fire_in_rounds(_triggers);
   _ignored := concat(CASE WHEN "switchback_employees".zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END,
        set_config('DateStyle', 'ISO, YMD', true),
        CASE WHEN "switchbackfn_employees".own_style('IntervalStyle') <> 'postgres' THEN set_config('IntervalStyle', 'postgres', true) END,
        CASE WHEN "switchbackfn_employees".own_style('bytea_output') <> 'hex' THEN set_config('bytea_output', 'hex', true) END);
+END $$;
+
+CREATE FUNCTION switchbackfn_employees.fire_in_rounds(_triggers text) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  -- Measured, since an audit may have put a trigger on our table. So there is a head even if the write found no trigger to queue one for.
+  _first bigint := "switchbackfn_employees".queue_head();
+  _commands_of_a_head bigint := "switchbackfn_employees".queue_head() - _first;
+BEGIN
+  LOOP
+    PERFORM set_config('switchback.firing', _triggers, true);
+    EXECUTE format('SET CONSTRAINTS %s.switchback_head, %s IMMEDIATE', '"switchbackfn_employees"', _triggers);
+    EXIT WHEN "switchbackfn_employees".queue_head() - current_setting('switchback.firing')::bigint <= _commands_of_a_head;
+  END LOOP;
 END $$;
 
 CREATE FUNCTION switchbackfn_employees.fire_now(_constraints text) RETURNS void
@@ -1067,6 +1127,28 @@ EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_v
   RETURN CASE WHEN _bytes < 0 THEN _n END;
 END $$;
 
+CREATE FUNCTION switchbackfn_employees.folding_basis(k switchbackfn_employees.key, _rules smallint[], OUT must_fit boolean, OUT _held0 switchbackfn_employees.row_0[], OUT _held1 switchbackfn_employees.row_1[]) RETURNS record
+    LANGUAGE plpgsql
+    AS $$
+#variable_conflict use_column
+DECLARE
+  _record "switchbackfn_employees".record;
+BEGIN
+  IF _rules = '{}' THEN
+    RETURN;
+  END IF;
+
+  must_fit := "switchbackfn_employees".misfits_refused(k);
+  IF 4 <= ANY (_rules[1:3]) THEN
+    _held0 := ARRAY(SELECT ROW("id", "name", "pay_history")::"switchbackfn_employees".row_0 FROM (-- Planned by itself, or a join might read the whole of another index for the sake of its order.
+SELECT "id", "name", "pay_history" FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE t."id" = k.k1 OFFSET 0) t);
+  END IF;
+  IF 4 <= ANY (_rules[4:6]) THEN
+    _held1 := ARRAY(SELECT ROW("employee_id", "period", "gross")::"switchbackfn_employees".row_1 FROM (-- Planned by itself, or a join might read the whole of another index for the sake of its order.
+SELECT "employee_id", "period", "gross" FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" t WHERE t."employee_id" = k.k1 OFFSET 0) t);
+  END IF;
+END $$;
+
 CREATE FUNCTION switchbackfn_employees.folding_rules() RETURNS smallint[]
     LANGUAGE plpgsql
     AS $$
@@ -1101,12 +1183,12 @@ BEGIN
     guards(id, numbers) AS (
       SELECT indrelid, numbers FROM indexes WHERE NOT is_plain
       UNION ALL SELECT conrelid, coalesce(conkey, '{0}') FROM checks
-      UNION ALL SELECT conrelid, conkey FROM keys
-      UNION ALL SELECT confrelid, confkey FROM keys)
+      UNION ALL SELECT conrelid, conkey FROM keys)
     SELECT array_agg((
              attnotnull::integer
              + 2 * EXISTS (SELECT FROM indexes WHERE indrelid = attrelid AND attnum = ANY (numbers))::integer
-             + 4 * EXISTS (SELECT FROM guards g WHERE g.id = attrelid AND (attnum = ANY (numbers) OR 0 = ANY (numbers)))::integer)::smallint
+             + 4 * EXISTS (SELECT FROM keys WHERE confrelid = attrelid AND attnum = ANY (confkey))::integer
+             + 8 * EXISTS (SELECT FROM guards g WHERE g.id = attrelid AND (attnum = ANY (numbers) OR 0 = ANY (numbers)))::integer)::smallint
            ORDER BY own.n, attnum)
     FROM own JOIN pg_attribute ON attrelid = own.id AND attnum > 0 AND NOT attisdropped
     WHERE (SELECT bool_and(columns = ARRAY(
@@ -1240,6 +1322,18 @@ CREATE FUNCTION switchbackfn_employees.have_roots(_keys switchbackfn_employees.k
 BEGIN
   PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.employees', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)"']::text[]) FROM (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" WHERE false) locked LIMIT 0;
   RETURN ARRAY(SELECT (SELECT true FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[])) IS NOT NULL FROM unnest(_keys) k);
+END $$;
+
+CREATE FUNCTION switchbackfn_employees.head_deferred_triggers() RETURNS text
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _triggers text := "switchbackfn_employees".deferred_triggers();
+BEGIN
+  IF _triggers IS NOT NULL THEN
+    PERFORM "switchbackfn_employees".queue_head();
+  END IF;
+  RETURN _triggers;
 END $$;
 
 CREATE FUNCTION switchbackfn_employees.hides_domain() RETURNS boolean
@@ -1952,6 +2046,35 @@ END $$;
 CREATE FUNCTION switchbackfn_employees.may_be_ahead(_links integer[]) RETURNS boolean
     LANGUAGE sql
     RETURN false;
+
+CREATE FUNCTION switchbackfn_employees.may_be_referred(_table regclass, _typed text, _rows anyarray) RETURNS boolean
+    LANGUAGE plpgsql
+    AS $_$
+DECLARE
+  _key record;
+  _is_referred boolean;
+BEGIN
+  FOR _key IN
+    WITH own(n, id, columns, identity) AS (VALUES (0, to_regclass('public.employees')::oid, ARRAY['id', 'name', 'pay_history']::text[], ARRAY['id']::text[]), (1, to_regclass('public.pay_periods')::oid, ARRAY['employee_id', 'period', 'gross']::text[], ARRAY['employee_id', 'period']::text[]))
+    SELECT conrelid::regclass AS child, (
+             SELECT string_agg(format('p.%I OPERATOR(%s.%s) c.%I', parents, oprnamespace::regnamespace, oprname, childs), ' AND ')
+             FROM unnest("switchbackfn_employees".column_names(confrelid, confkey), conpfeqop, "switchbackfn_employees".column_names(conrelid, conkey)) pair(parents, equals, childs)
+             JOIN pg_operator o ON o.oid = equals) AS refers
+    FROM pg_constraint k
+    WHERE k.oid = ANY (ARRAY(SELECT tgconstraint FROM pg_trigger WHERE tgrelid = _table)) AND contype = 'f' AND confrelid = _table
+      AND NOT (conrelid IN (SELECT id FROM own) AND confrelid = ANY (ARRAY['public.employees', 'public.employees']::text[]::regclass[]))
+  LOOP
+    IF _table <> ALL (ARRAY['public.employees']::text[]::regclass[]) OR row_security_active(_key.child) THEN
+      RETURN true;
+    END IF;
+    EXECUTE format('SELECT EXISTS (SELECT FROM (SELECT %s FROM unnest($1) t) p, LATERAL (SELECT FROM %s c WHERE %s LIMIT 1) c)', _typed, _key.child, _key.refers)
+    INTO _is_referred USING _rows;
+    IF _is_referred THEN
+      RETURN true;
+    END IF;
+  END LOOP;
+  RETURN false;
+END $_$;
 
 CREATE FUNCTION switchbackfn_employees.may_fire_in_turns() RETURNS boolean
     LANGUAGE plpgsql STABLE
@@ -2679,17 +2802,6 @@ CREATE FUNCTION switchbackfn_employees.misfits_refused(k switchbackfn_employees.
   SELECT false OR open OR authority = 2 FROM "switchback_employees".fences WHERE slice = (k.k1 / 1 & 15)::integer
 $$;
 
-CREATE FUNCTION switchbackfn_employees.must_fit_when_folded(k switchbackfn_employees.key) RETURNS boolean
-    LANGUAGE plpgsql
-    AS $$
-#variable_conflict use_column
-DECLARE
-  _record "switchbackfn_employees".record;
-BEGIN
-
-  RETURN "switchbackfn_employees".misfits_refused(k);
-END $$;
-
 CREATE FUNCTION switchbackfn_employees.new_gate_name() RETURNS text
     LANGUAGE sql
     RETURN quote_ident((('switchbackgate_employees_'::text || CASE current_setting('synchronous_standby_names'::text) WHEN ''::text THEN '0'::text ELSE '8'::text END) || "left"((gen_random_uuid())::text, 6)));
@@ -3085,7 +3197,7 @@ CREATE FUNCTION switchbackfn_employees.passes_statement_triggers(_table regclass
     LANGUAGE plpgsql IMMUTABLE SECURITY DEFINER
     AS $$
 BEGIN
-  IF pg_catalog.current_setting('switchback.storing', true) OPERATOR(pg_catalog.=) pg_catalog.pg_trigger_depth()::pg_catalog.text AND "switchbackfn_employees".may_store(CURRENT_USER) THEN
+  IF (pg_catalog.current_setting('switchback.storing', true) OPERATOR(pg_catalog.=) pg_catalog.pg_trigger_depth()::pg_catalog.text) IS TRUE AND "switchbackfn_employees".may_store(CURRENT_USER) THEN
     RETURN false;
   END IF;
   RETURN pg_catalog.current_query() IS NULL OR EXISTS (SELECT FROM pg_catalog.pg_inherits WHERE inhrelid OPERATOR(pg_catalog.=) _table);
@@ -3176,6 +3288,21 @@ BEGIN
   RETURN "switchbackfn_employees".printed_now(_id);
 EXCEPTION WHEN lock_not_available THEN
   RETURN NULL;
+END $$;
+
+CREATE FUNCTION switchbackfn_employees.queue_head() RETURNS bigint
+    LANGUAGE plpgsql
+    SET enable_seqscan TO 'off'
+    AS $$
+DECLARE
+  _place tid;
+  _command cid;
+BEGIN
+  -- The user's code may have set all constraints immediate.
+  SET CONSTRAINTS "switchbackfn_employees".switchback_head DEFERRED;
+  INSERT INTO "switchbackfn_employees".heads DEFAULT VALUES RETURNING ctid, cmin INTO _place, _command;
+  DELETE FROM "switchbackfn_employees".heads WHERE ctid = _place;
+  RETURN _command::text::bigint;
 END $$;
 
 CREATE FUNCTION switchbackfn_employees.raise_fences(_epochs bigint[], _authorities bigint[], _boot text, _close boolean) RETURNS void
@@ -4744,7 +4871,9 @@ DECLARE
   _epoch bigint;
   _counter bigint;
   _is_unstored boolean;
-  _must_fit boolean;
+  _basis record;
+  _has_basis boolean;
+  _is_locked boolean;
   _waits boolean;
   _kind text;
   _if_match text[];
@@ -4835,7 +4964,8 @@ greatest(coalesce(nullif(v.epoch, 0), 0), CASE WHEN true OR EXISTS (SELECT FROM 
         _epoch := _found.epoch;
         _counter := _found.counter;
         _is_unstored := false;
-        _must_fit := NULL;
+        _has_basis := false;
+        _is_locked := false;
         _waits := false;
       ELSIF _waits THEN
         _later := _later || _found.n;
@@ -4872,11 +5002,17 @@ CASE WHEN NOT _shown AND _kind <> 'PUT' THEN 'NOT_FOUND'
 
       IF _is_unstored THEN
         -- Of tick.sql. The write before this one has left its state in _given.
-        IF _must_fit IS NULL THEN
+        IF NOT _has_basis THEN
           _rules := coalesce(_rules, "switchbackfn_employees".folding_rules());
-          _must_fit := CASE WHEN _rules <> '{}' THEN "switchbackfn_employees".must_fit_when_folded(k) END;
+          _basis := "switchbackfn_employees".folding_basis(k, _rules);
+          _has_basis := true;
         END IF;
-        _waits := _must_fit IS NULL OR NOT "switchbackfn_employees".would_store(k, _given, _rules, _must_fit);
+        -- As the delete would, so that no row comes to refer to it. In would_store's subtransaction it would make a multixact.
+        IF NOT _present AND NOT _is_locked THEN
+          PERFORM FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE t."id" = k.k1 AND "switchbackfn_employees".sees_all_rows(ARRAY['public.employees']::text[]) FOR UPDATE;
+          _is_locked := true;
+        END IF;
+        _waits := _basis.must_fit IS NULL OR NOT "switchbackfn_employees".would_store(k, _given, _rules, _basis);
         IF _waits THEN
           _later := _later || _found.n;
           CONTINUE;
@@ -6514,21 +6650,28 @@ BEGIN
     SELECT 'operator', NULL::name, m[1]::name FROM regexp_matches(_bare, '[-+*/<>=~!@#%^&|`?]+', 'g') m;
 END $_$;
 
-CREATE FUNCTION switchbackfn_employees.would_store(k switchbackfn_employees.key, _record switchbackfn_employees.record, _rules smallint[], _must_fit boolean) RETURNS boolean
+CREATE FUNCTION switchbackfn_employees.would_store(k switchbackfn_employees.key, _record switchbackfn_employees.record, _rules smallint[], _basis record) RETURNS boolean
     LANGUAGE plpgsql
     AS $$
 #variable_conflict use_column
 BEGIN
   IF 4 <= ANY (_rules[1:3]) THEN
-    IF EXISTS (SELECT FROM (SELECT *, true AS _present FROM (WITH record AS (SELECT r."id" AS "id", r."name" AS "name", r."pay_history" AS "pay_history" FROM (SELECT (_record).*) r WHERE r."id" IS NOT NULL)
+    DECLARE
+      _meets_a_rule boolean;
+      _gone "switchbackfn_employees".row_0[];
+    BEGIN
+      SELECT bool_or(CASE WHEN h._present IS NULL THEN 8 <= ANY (_rules[1:3]) ELSE w._present AND (_rules[1] >= 4 AND record_image_ne(ROW(w."id"), ROW(h."id"::bigint)) OR _rules[2] >= 4 AND record_image_ne(ROW(w."name"), ROW(h."name"::text)) OR _rules[3] >= 4 AND record_image_ne(ROW(w."pay_history"), ROW(h."pay_history"::jsonb))) END),
+             array_agg(ROW(h."id", h."name", h."pay_history")::"switchbackfn_employees".row_0) FILTER (WHERE w._present IS NULL)
+      INTO _meets_a_rule, _gone
+      FROM (SELECT *, true AS _present FROM (WITH record AS (SELECT r."id" AS "id", r."name" AS "name", r."pay_history" AS "pay_history" FROM (SELECT (_record).*) r WHERE r."id" IS NOT NULL)
 SELECT q."id"::bigint AS "id", q."name"::text AS "name", q."pay_history"::jsonb AS "pay_history" FROM (
 SELECT "id", "name", "pay_history" FROM record
 ) q) t) w
-               FULL JOIN (SELECT *, true AS _present FROM (-- Planned by itself, or a join might read the whole of another index for the sake of its order.
-SELECT "id", "name", "pay_history" FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" t WHERE t."id" = k.k1 OFFSET 0) t) h USING ("id")
-               WHERE w._present IS NULL OR h._present IS NULL OR _rules[1] >= 4 AND record_image_ne(ROW(w."id"), ROW(h."id"::bigint)) OR _rules[2] >= 4 AND record_image_ne(ROW(w."name"), ROW(h."name"::text)) OR _rules[3] >= 4 AND record_image_ne(ROW(w."pay_history"), ROW(h."pay_history"::jsonb))) THEN
-      RETURN false;
-    END IF;
+      FULL JOIN (SELECT *, true AS _present FROM unnest(_basis._held0) t) h USING ("id");
+      IF _meets_a_rule OR _gone IS NOT NULL AND "switchbackfn_employees".may_be_referred('public.employees', 't."id"::bigint AS "id", t."name"::text AS "name", t."pay_history"::jsonb AS "pay_history"', _gone) THEN
+        RETURN false;
+      END IF;
+    END;
   END IF;
   -- The record is its row, so this needs no statement.
   DECLARE
@@ -6539,19 +6682,27 @@ t."id" = k.k1 AND (_rules[1] & 1 = 0 OR num_nulls(t."id") = 0) AND (_rules[2] & 
       RETURN false;
     END IF;
   END;
-  IF _must_fit THEN
+  IF _basis.must_fit THEN
   IF 4 <= ANY (_rules[4:6]) THEN
-    IF EXISTS (SELECT FROM (SELECT *, true AS _present FROM (WITH record AS (SELECT r."id" AS "id", r."name" AS "name", r."pay_history" AS "pay_history" FROM (SELECT (_record).*) r WHERE r."id" IS NOT NULL)
+    DECLARE
+      _meets_a_rule boolean;
+      _gone "switchbackfn_employees".row_1[];
+    BEGIN
+      SELECT bool_or(CASE WHEN h._present IS NULL THEN 8 <= ANY (_rules[4:6]) ELSE w._present AND (_rules[4] >= 4 AND record_image_ne(ROW(w."employee_id"), ROW(h."employee_id"::bigint)) OR _rules[5] >= 4 AND record_image_ne(ROW(w."period"), ROW(h."period"::text)) OR _rules[6] >= 4 AND record_image_ne(ROW(w."gross"), ROW(h."gross"::numeric))) END),
+             array_agg(ROW(h."employee_id", h."period", h."gross")::"switchbackfn_employees".row_1) FILTER (WHERE w._present IS NULL)
+      INTO _meets_a_rule, _gone
+      FROM (SELECT *, true AS _present FROM (WITH record AS (SELECT r."id" AS "id", r."name" AS "name", r."pay_history" AS "pay_history" FROM (SELECT (_record).*) r WHERE r."id" IS NOT NULL)
 SELECT q."employee_id"::bigint AS "employee_id", q."period"::text AS "period", q."gross"::numeric AS "gross" FROM (
 SELECT r.id AS employee_id, p.* FROM record r, jsonb_to_recordset(r.pay_history) p(period text, gross numeric)
 ) q) t) w
-               FULL JOIN (SELECT *, true AS _present FROM (-- Planned by itself, or a join might read the whole of another index for the sake of its order.
-SELECT "employee_id", "period", "gross" FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" t WHERE t."employee_id" = k.k1 OFFSET 0) t) h USING ("employee_id", "period")
-               WHERE w._present IS NULL OR h._present IS NULL OR _rules[4] >= 4 AND record_image_ne(ROW(w."employee_id"), ROW(h."employee_id"::bigint)) OR _rules[5] >= 4 AND record_image_ne(ROW(w."period"), ROW(h."period"::text)) OR _rules[6] >= 4 AND record_image_ne(ROW(w."gross"), ROW(h."gross"::numeric))) THEN
-      RETURN false;
-    END IF;
+      FULL JOIN (SELECT *, true AS _present FROM unnest(_basis._held1) t) h USING ("employee_id", "period");
+      IF _meets_a_rule OR _gone IS NOT NULL AND "switchbackfn_employees".may_be_referred('public.pay_periods', 't."employee_id"::bigint AS "employee_id", t."period"::text AS "period", t."gross"::numeric AS "gross"', _gone) THEN
+        RETURN false;
+      END IF;
+    END;
   END IF;
-  -- The layout's own query reads the rows that the tables would hold, which here have the tables' names.
+  -- The layout's own query reads the rows that the tables would hold, which here have the tables' names. It can reach
+  -- the stored ones in no other way, since a plan whose query reads a view, or a table through a function, is refused.
   IF _record."id" IS NOT NULL AND (
     WITH _rows_0 AS (WITH record AS (SELECT r."id" AS "id", r."name" AS "name", r."pay_history" AS "pay_history" FROM (SELECT (_record).*) r WHERE r."id" IS NOT NULL)
 SELECT q."id"::bigint AS "id", q."name"::text AS "name", q."pay_history"::jsonb AS "pay_history" FROM (
@@ -6638,7 +6789,7 @@ BEGIN
   SELECT array_agg(ROW(k."k1", n, round, kind, epoch, k.epoch IS DISTINCT FROM _fences[(k.k1 / 1 & 15)::integer + 1], body::jsonb,
                        string_to_array(if_match, ','), string_to_array(if_none_match, ','))::"switchbackfn_employees".operation ORDER BY k1),
          CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
-("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"))) THEN "switchbackfn_employees".deferred_triggers() END
+("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"))) THEN "switchbackfn_employees".head_deferred_triggers() END
   INTO _asked, _deferred
   FROM (SELECT *, CASE WHEN -- The scan is planned away. What stays is that the plan depends on the tables.
 ("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"))) AND NOT _atomic THEN row_number() OVER (PARTITION BY k1 ORDER BY n) ELSE n END AS round
@@ -6809,6 +6960,7 @@ DECLARE
   _bypassed boolean;
   _bypass text;
   _commands cid;
+  _deferred text;
   _found record;
 BEGIN
   SELECT f.epoch, f.mark, -- The scan is planned away. What stays is its lock, which keeps new rules out, and that the plan depends on the table.
@@ -6942,7 +7094,11 @@ CASE WHEN t."name" = _given."name" THEN t."name" ELSE _given."name" END, "pay_hi
   ON CONFLICT (k1) DO UPDATE SET epoch = _fence, counter = greatest(v.counter + 1, excluded.counter), mirrored = 2
 
   WHERE _answer.counter IS NULL OR greatest(v.counter, 0) = _answer.counter
-  RETURNING epoch, counter, cmin INTO _answer.epoch, _answer.counter, _commands;
+  RETURNING epoch, counter, cmin,
+    -- A quiet row's insert or update sets no trigger off, but its mirror may.
+    CASE WHEN true OR (_stored OR _quiet AND _answer.outcome = 'CREATED') IS NOT TRUE THEN concat(CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
+("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"))) THEN "switchbackfn_employees".head_deferred_triggers() END) END
+  INTO _answer.epoch, _answer.counter, _commands, _deferred;
   IF NOT FOUND THEN
     RAISE serialization_failure USING MESSAGE = 'another writer came first';
   END IF;
@@ -6978,8 +7134,9 @@ CASE WHEN t."name" = _given."name" THEN t."name" ELSE _given."name" END, "pay_hi
       _ignored := "switchbackfn_employees".store_old_one(k, _given);
     END IF;
     IF _stored IS NOT TRUE THEN
-      PERFORM "switchbackfn_employees".fire_deferred(names) FROM (SELECT CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
-("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"))) THEN "switchbackfn_employees".deferred_triggers() END AS names OFFSET 0) found WHERE names IS NOT NULL;
+      PERFORM "switchbackfn_employees".fire_deferred(names) FROM (SELECT -- _deferred is what the first asking found: '' for none, or null if there was no asking.
+CASE WHEN -- The scan is planned away. What stays is that the plan depends on the tables.
+("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"))) THEN NULL WHEN _deferred IS DISTINCT FROM '' OR "switchbackfn_employees".defers_when_planned() THEN "switchbackfn_employees".deferred_triggers() END AS names OFFSET 0) found WHERE names IS NOT NULL;
     END IF;
     _ignored := set_config('switchback.under_way_490336133', regexp_replace(current_setting('switchback.under_way_490336133'), '[(]storing [0-9]*[)]', ''), true);
     IF current_setting('switchback.last_note_490336133', true) <> '' THEN
@@ -7009,8 +7166,9 @@ SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, 
   -- As in routed.sql.
   IF NOT (-- The scan is planned away. What stays is that the plan depends on the tables.
 ("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)")))) THEN
-    PERFORM "switchbackfn_employees".fire_deferred(names) FROM (SELECT CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
-("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"))) THEN "switchbackfn_employees".deferred_triggers() END AS names OFFSET 0) found WHERE names IS NOT NULL;
+    PERFORM "switchbackfn_employees".fire_deferred(names) FROM (SELECT -- _deferred is what the first asking found: '' for none, or null if there was no asking.
+CASE WHEN -- The scan is planned away. What stays is that the plan depends on the tables.
+("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"))) THEN NULL WHEN _deferred IS DISTINCT FROM '' OR "switchbackfn_employees".defers_when_planned() THEN "switchbackfn_employees".deferred_triggers() END AS names OFFSET 0) found WHERE names IS NOT NULL;
     _pinned := CASE WHEN ARRAY[pg_catalog.current_setting('search_path'), pg_catalog.current_setting('timezone'), pg_catalog.current_setting('datestyle'), pg_catalog.current_setting('intervalstyle'), pg_catalog.current_setting('extra_float_digits'), pg_catalog.current_setting('bytea_output'), pg_catalog.current_setting('plan_cache_mode'), pg_catalog.current_setting('standard_conforming_strings'), pg_catalog.current_setting('array_nulls'), pg_catalog.current_setting('transform_null_equals'), pg_catalog.current_setting('quote_all_identifiers'), pg_catalog.current_setting('xmloption')] OPERATOR(pg_catalog.<>) ARRAY[("switchbackfn_employees".pinned_settings())[1], ("switchbackfn_employees".pinned_settings())[2], ("switchbackfn_employees".pinned_settings())[3], ("switchbackfn_employees".pinned_settings())[4], ("switchbackfn_employees".pinned_settings())[5], ("switchbackfn_employees".pinned_settings())[6], ("switchbackfn_employees".pinned_settings())[12], ("switchbackfn_employees".pinned_settings())[13], ("switchbackfn_employees".pinned_settings())[14], ("switchbackfn_employees".pinned_settings())[15], ("switchbackfn_employees".pinned_settings())[16], ("switchbackfn_employees".pinned_settings())[17]]
      THEN "switchbackfn_employees".pin_settings("switchbackfn_employees".pinned_settings()) END;
     _after := ("switchbackfn_employees".load_mirrored(ARRAY[k], ARRAY[_after]))[1];
@@ -7507,8 +7665,10 @@ BEGIN
     RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: this server is a standby';
   END IF;
   admission := "switchbackfn_employees".standing_for_port() || jsonb_build_object(
-    'gate', _gate || '.gate', 'has_neighbours', EXISTS (SELECT FROM "switchbacksql_employees".neighbours()), 'keeps_new_tables', false,
+    'gate', _gate || '.gate', 'has_neighbours', EXISTS (SELECT FROM "switchbacksql_employees".neighbours()), 'keeps_new_tables', false, 'names_rows', false,
     'type_numbers', (SELECT md5(string_agg(digest, '' ORDER BY place, origin)) FROM "switchback_employees".type_numbers WHERE home = tableoid),
+    'awaits_standbys', current_setting('synchronous_standby_names') <> '' AND current_setting('synchronous_commit') NOT IN ('off', 'local'),
+    'commit_check', to_regtype('"switchbacksql_employees"' || '.commit_check')::oid::bigint,
     'checks_every_commit', false OR current_setting('synchronous_standby_names') <> ''
                            OR current_setting('default_transaction_isolation') NOT LIKE 'read%committed');
   -- Names go as hex, since the session may have any encoding.
@@ -8218,6 +8378,11 @@ CREATE VIEW switchbackfn_employees.given_keys AS
    FROM switchbackfn_employees.carried
   WHERE ((carried.kind = 'constraint'::text) AND (carried.amendment = '-1'::integer));
 
+CREATE TABLE switchbackfn_employees.heads (
+);
+
+ALTER TABLE ONLY switchbackfn_employees.heads REPLICA IDENTITY FULL;
+
 CREATE VIEW switchbackfn_employees.hidden_dependencies AS
  SELECT DISTINCT facts.purpose,
     ((facts.holder || ' '::text) || facts.name) AS dependency
@@ -8477,6 +8642,10 @@ ALTER TABLE switchbackfn_employees.postponed ENABLE ALWAYS TRIGGER mirror_at_com
 CREATE CONSTRAINT TRIGGER mirror_at_commit AFTER INSERT ON switchbackfn_employees.reminders DEFERRABLE INITIALLY DEFERRED FOR EACH ROW WHEN ((current_query() IS NOT NULL)) EXECUTE FUNCTION switchbackfn_employees.mirror_at_commit();
 
 ALTER TABLE switchbackfn_employees.reminders ENABLE ALWAYS TRIGGER mirror_at_commit;
+
+CREATE CONSTRAINT TRIGGER switchback_head AFTER INSERT ON switchbackfn_employees.heads DEFERRABLE INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION switchbackfn_employees.defer_again();
+
+ALTER TABLE switchbackfn_employees.heads ENABLE ALWAYS TRIGGER switchback_head;
 
 ALTER TABLE switchbackfn_employees.ignore_the_hint_and_wait_until_the_migration_ends
     ADD CONSTRAINT cascade_stop FOREIGN KEY (id) REFERENCES switchbackfn_employees.cascade_stop(id);

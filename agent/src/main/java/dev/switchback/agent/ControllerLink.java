@@ -16,6 +16,7 @@ import dev.switchback.protocol.routing.LiveSecrets;
 import dev.switchback.protocol.routing.PortBackends;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,12 +35,18 @@ final class ControllerLink implements AutoCloseable {
     private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration WATCH_TIMEOUT = AgentCall.WATCH_WAIT.multipliedBy(3);
 
+    /** A report is made of all the agent's shards, and on many the news come hundreds of times a second. */
+    private static final Duration REST_FOR_A_SHARD = Duration.ofNanos(400_000);
+
+    private static final Duration LONGEST_REST = Duration.ofMillis(40);
+
     private final NodeConfig config;
     private final List<String> near;
     private final Shards shards;
     private final Signal news;
     private final Loops loops = new Loops();
     private final Trials trials;
+    private final Homecoming homecoming;
     private final Set<URI> listed = ConcurrentHashMap.newKeySet();
     private final Map<URI, ReportLine> unlisted = new HashMap<>();
     private volatile @Nullable URI leader;
@@ -59,6 +66,8 @@ final class ControllerLink implements AutoCloseable {
         this.ofLastRun = lastKnown.read();
         ofLastRun.ifPresent(orders -> config.refuseKeys(orders.revokedKeys()));
         this.trials = new Trials(shards::reaches);
+        this.homecoming = new Homecoming(
+                config.name(), ofLastRun.map(Orders::datasets).orElse(List.of()), shards::warm, Homecoming.LONGEST);
     }
 
     /** Whether the controllers answer and, if these orders are for an adoption, their log still has it. */
@@ -151,6 +160,7 @@ final class ControllerLink implements AutoCloseable {
             config.refuseKeys(orders.revokedKeys());
             lastKnown.keep(orders);
             shards.obey(orders);
+            homecoming.obey(orders);
         }
     }
 
@@ -165,7 +175,7 @@ final class ControllerLink implements AutoCloseable {
         }
     }
 
-    private void reportToListed(ReportLine controller) {
+    private void reportToListed(ReportLine controller) throws InterruptedException {
         report(controller).ifPresent(reply -> {
             if (reply.controller() != null) {
                 listed.add(reply.controller());
@@ -175,6 +185,7 @@ final class ControllerLink implements AutoCloseable {
                 news.raise();
             }
         });
+        Thread.sleep(Collections.min(List.of(REST_FOR_A_SHARD.multipliedBy(controller.size()), LONGEST_REST)));
     }
 
     /** Only the leader acts on reports, and one that has been replaced or added is not yet in this agent's flags. */
@@ -190,6 +201,9 @@ final class ControllerLink implements AutoCloseable {
     }
 
     private Optional<AgentReport.Reply> report(ReportLine line) {
+        if (homecoming.isUnderWay()) {
+            return Optional.empty();
+        }
         AgentReport report = new AgentReport(
                 config.name(), shards.reports(), shards.indexes().reports(), trials.reached());
         if (System.nanoTime() - leaderHeardNanos < AgentReport.TO_A_FOLLOWER.toNanos() && line.canDoWithout(report)) {

@@ -30,6 +30,13 @@ final class ReportLine {
                 .isPresent();
     }
 
+    /** How many shards, links and parts of indexes the last report that was taken had. */
+    int size() {
+        return last.map(taken -> taken.report().shards().size()
+                        + taken.report().indexes().size())
+                .orElse(0);
+    }
+
     Optional<AgentReport.Reply> send(AgentReport whole) {
         AgentReport report = last.map(
                         taken -> whole.since(taken.report(), taken.reply().receipt()))

@@ -3,6 +3,10 @@ package dev.switchback.agent;
 import dev.switchback.agent.index.IndexConfirmer;
 import dev.switchback.agent.index.ServedIndexes;
 import dev.switchback.agent.move.LinkWork;
+import dev.switchback.agent.move.LoneLink;
+import dev.switchback.agent.move.LoneTraffic;
+import dev.switchback.agent.move.stream.ChorePace;
+import dev.switchback.agent.move.stream.End;
 import dev.switchback.agent.move.stream.LinkTraffic;
 import dev.switchback.agent.move.stream.Lookout;
 import dev.switchback.agent.move.stream.SealWatch;
@@ -13,6 +17,7 @@ import dev.switchback.agent.throttle.WriteLatency;
 import dev.switchback.agent.traffic.Admission;
 import dev.switchback.agent.traffic.LateReads;
 import dev.switchback.agent.traffic.Serving;
+import dev.switchback.agent.traffic.Strain;
 import dev.switchback.agent.traffic.Tick;
 import dev.switchback.agent.traffic.Traffic;
 import dev.switchback.agent.worker.LookBudget;
@@ -67,11 +72,13 @@ import org.jspecify.annotations.Nullable;
 /** The shards and links that this agent has been asked to serve, and those that it has been ordered to work on. */
 final class Shards implements AutoCloseable {
 
+    private static final int SESSIONS_WARMED_AHEAD = 2;
+
     private record Id(String dataset, int shard) {}
 
     /**
      * What the objects for a shard were made from. A dataset that is adopted again may have other shards or keys, and a
-     * detach starts afresh so that nothing waits behind a call to the dead store.
+     * detach, or a contract that gives old shards up, starts afresh so that nothing waits behind a call to the dead store.
      */
     private record Shape(
             StoreSpec store,
@@ -80,13 +87,15 @@ final class Shards implements AutoCloseable {
             @Nullable StoreSpec target,
             @Nullable LayoutId move,
             boolean detached,
-            @Nullable Epoch detachedAt) {
+            @Nullable Epoch detachedAt,
+            List<Integer> givenUp) {
 
         static Shape of(DatasetOrders dataset) {
             MigrationOrders migration = dataset.migration();
             MoveOrders move = migration == null ? null : migration.move();
             return migration == null || move == null
-                    ? new Shape(dataset.store(), dataset.slicing(), dataset.shapedAt(), null, null, false, null)
+                    ? new Shape(
+                            dataset.store(), dataset.slicing(), dataset.shapedAt(), null, null, false, null, List.of())
                     : new Shape(
                             dataset.store(),
                             dataset.slicing(),
@@ -94,7 +103,8 @@ final class Shards implements AutoCloseable {
                             move.store(),
                             migration.layout().id(),
                             migration.stage() == MigrationOrders.Stage.DETACHED,
-                            move.detachedAt());
+                            move.detachedAt(),
+                            move.givenUp());
         }
     }
 
@@ -104,14 +114,15 @@ final class Shards implements AutoCloseable {
     private final StoreDriver driver;
     private final MeterRegistry metrics;
     private final Signal news;
-    private final LookBudget lookBudget = new LookBudget(System::nanoTime);
+    private final Strain strain = new Strain(System::nanoTime);
+    private final LookBudget lookBudget = new LookBudget(System::nanoTime, strain::isHigh);
     private final Predicate<DatasetOrders> stillAdopting;
     private final ServedIndexes indexes;
     private final ExecutorService threads = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("lane-", 0).daemon().factory());
     private final Admission admission = new Admission();
-    private final Tick tick = new Tick();
-    private final LateReads lateReads = new LateReads();
+    private final Tick tick = new Tick(strain);
+    private final LateReads lateReads = new LateReads(tick);
     private final Hops hops = new Hops();
     private final Governor governor = new Governor();
     private final Signal newOrders = new Signal();
@@ -141,6 +152,7 @@ final class Shards implements AutoCloseable {
         this.driver = driver;
         this.metrics = metrics;
         this.news = news;
+        driver.slowStepsWhile(strain::isHigh);
         loops.start("expire", newOrders, Duration.ofMillis(250), () -> {
             seeToWaitingRequests();
             workers.values().forEach(ShardTarget::tick);
@@ -369,6 +381,17 @@ final class Shards implements AutoCloseable {
         }
     }
 
+    /** Readies a link's sessions in both stores, if they answer. */
+    void warm(Trial link) {
+        Held dataset = held().get(link.dataset());
+        if (dataset != null && reaches(link) && open(dataset, link.shard()).shardOrLink() instanceof LinkWork work) {
+            for (End end : work.ends().both()) {
+                end.side().warmCourier();
+                end.side().warmTraffic(SESSIONS_WARMED_AHEAD);
+            }
+        }
+    }
+
     void askForLook(AgentReport.Wanted wanted) {
         if (wanted.ofIndex()) {
             indexes.askForLook(wanted.name(), wanted.shard());
@@ -418,20 +441,24 @@ final class Shards implements AutoCloseable {
                 SealWatch watch = held.sealWatches()
                         .computeIfAbsent(dataset.slicing().link(index).to(), _ -> new SealWatch());
                 StorePair ends = StorePair.open(driver, dataset, index, threads, watch);
-                return new Opened(
-                        new LinkWork(
-                                dataset,
-                                ends,
-                                link -> driver.openSide(dataset, link, true).fences(),
-                                link -> driver.openSide(dataset, link, false),
-                                held.lookouts()
-                                        .computeIfAbsent(
-                                                dataset.slicing().link(index).from(),
-                                                _ -> new Lookout(System::nanoTime)),
-                                () -> indexes.requireFollowed(dataset.name()),
-                                () -> indexes.obstaclesToFollowing(dataset, index)),
-                        new LinkTraffic(ends, dataset, shared),
-                        shared);
+                LinkWork work = new LinkWork(
+                        dataset,
+                        ends,
+                        link -> driver.openSide(dataset, link, true).fences(),
+                        link -> driver.openSide(dataset, link, false),
+                        held.lookouts()
+                                .computeIfAbsent(
+                                        dataset.slicing().link(index).from(),
+                                        _ -> new Lookout(ChorePace.of(dataset), System::nanoTime)),
+                        () -> indexes.requireFollowed(dataset.name()),
+                        () -> indexes.obstaclesToFollowing(dataset, index));
+                LinkTraffic traffic = new LinkTraffic(ends, dataset, shared);
+                return held.shape()
+                                .givenUp()
+                                .contains(dataset.slicing().link(index).from())
+                        ? new Opened(
+                                new LoneLink(work.name(), ends, work.mirror()), new LoneTraffic(ends, traffic), shared)
+                        : new Opened(work, traffic, shared);
             }
             Shard whole = driver.open(dataset, index);
             IndexConfirmer confirmer = new IndexConfirmer(() -> indexes.couriers(dataset.name(), index));

@@ -119,7 +119,8 @@ public final class WholeShard implements ShardOrLink {
         }
         BooleanSupplier wanted = () -> leftovers.equals(latestOrders.leftovers());
         List<Integer> share = IntStream.range(0, leftovers.store().shards().size())
-                .filter(other -> other % orders.shards().size() == index)
+                .filter(other -> other % orders.shards().size() == index
+                        && !leftovers.givenUp().contains(other))
                 .boxed()
                 .toList();
         new Clearing(

@@ -16,6 +16,7 @@ import dev.switchback.protocol.orders.ShardOrders;
 import dev.switchback.protocol.orders.Throttle;
 import dev.switchback.protocol.orders.Trial;
 import dev.switchback.protocol.spec.Layout;
+import dev.switchback.protocol.spec.MoveDesign;
 import dev.switchback.protocol.spec.Placement;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.Slicing;
@@ -53,15 +54,13 @@ public class ShardsTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aLinkThatIsNotYetInstalledIsReachedIfBothOfItsStoresAnswer(boolean newAnswers) {
-        StoreDriver driver = fake(
-                StoreDriver.class,
-                Map.of(
-                        "openSide",
-                        values -> side((boolean) values[2] || newAnswers),
-                        "openNewSide",
-                        _ -> side(newAnswers),
-                        "mayConnectTo",
-                        _ -> true));
+        StoreDriver driver = driver(Map.of(
+                "openSide",
+                values -> side((boolean) values[2] || newAnswers),
+                "openNewSide",
+                _ -> side(newAnswers),
+                "mayConnectTo",
+                _ -> true));
         try (Shards shards = new Shards("deputy", driver, null, new SimpleMeterRegistry(), new Signal(), _ -> true)) {
             shards.obey(new Orders(1, List.of(moving()), List.of()));
 
@@ -72,8 +71,7 @@ public class ShardsTest {
     @ParameterizedTest
     @ValueSource(strings = {"main", "other", "unused"})
     void anAgentIsNotReadyWhileItsSettingsKeepItFromAStoreInUse(String barred) {
-        StoreDriver driver = fake(
-                StoreDriver.class,
+        StoreDriver driver = driver(
                 Map.of("mayConnectTo", values -> !((StoreSpec) values[0]).name().equals(barred)));
         try (Shards shards = new Shards("deputy", driver, null, new SimpleMeterRegistry(), new Signal(), _ -> true)) {
             shards.obey(new Orders(1, List.of(moving()), List.of()));
@@ -86,18 +84,16 @@ public class ShardsTest {
     void theEarlierLinkServesWhileThatOfNewOrdersIsOpened() {
         DatasetOrders later = moving(new Epoch(3));
         AtomicReference<Runnable> whileOpening = new AtomicReference<>(() -> {});
-        StoreDriver driver = fake(
-                StoreDriver.class,
-                Map.of(
-                        "openSide",
-                        _ -> side(true),
-                        "openNewSide",
-                        values -> {
-                            whileOpening.get().run();
-                            return side(!values[0].equals(later));
-                        },
-                        "mayConnectTo",
-                        _ -> true));
+        StoreDriver driver = driver(Map.of(
+                "openSide",
+                _ -> side(true),
+                "openNewSide",
+                values -> {
+                    whileOpening.get().run();
+                    return side(!values[0].equals(later));
+                },
+                "mayConnectTo",
+                _ -> true));
         try (Shards shards = new Shards("deputy", driver, null, new SimpleMeterRegistry(), new Signal(), _ -> true)) {
             List<Boolean> reached = new ArrayList<>();
             Runnable ask = () -> reached.add(shards.reaches(new Trial("people", 0)));
@@ -149,9 +145,17 @@ public class ShardsTest {
         return moving(new Epoch(2));
     }
 
+    private static StoreDriver driver(Map<String, Function<Object[], Object>> answers) {
+        Map<String, Function<Object[], Object>> all = new HashMap<>(answers);
+        all.put("slowStepsWhile", _ -> true);
+        all.put("openDeploys", _ -> Optional.empty());
+        return fake(StoreDriver.class, all);
+    }
+
     private static DatasetOrders moving(Epoch epoch) {
         Layout old = layout(1, "main");
-        MoveOrders move = new MoveOrders(new StoreSpec("other", List.of("postgresql://b/db")), null, false);
+        MoveOrders move = new MoveOrders(
+                new StoreSpec("other", List.of("postgresql://b/db")), new MoveDesign(oneShard(null), ""), false);
         return new DatasetOrders(
                 "people",
                 DatasetOrders.Stage.ACTIVE,

@@ -29,6 +29,10 @@ import org.jspecify.annotations.Nullable;
 /** The operator API, with the retries that carry a call through a change of leader. */
 final class Controllers {
     private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(5);
+
+    /** It waits for the SQL sessions to get ready. The question for the revision has led to a controller that answers. */
+    private static final Duration CUTOVER_TIMEOUT = Duration.ofSeconds(25);
+
     private static final Duration INSPECTION_TIMEOUT = Duration.ofMinutes(30);
     private static final Duration BETWEEN_TRIES = Duration.ofMillis(200);
 
@@ -50,7 +54,9 @@ final class Controllers {
                 dryRun,
                 command,
                 dryRun ? null : revision());
-        Duration timeout = inspectsStores(command) ? forInspection() : REPLY_TIMEOUT;
+        Duration timeout = inspectsStores(command)
+                ? forInspection()
+                : command instanceof Command.Cutover ? CUTOVER_TIMEOUT : REPLY_TIMEOUT;
         return persist(!dryRun, () -> api.post(CommandRequest.PATH, request, CommandReply.class, timeout));
     }
 

@@ -8,7 +8,14 @@ final class Printable {
     private static final Pattern CONTROL = Pattern.compile("\\p{Cc}");
     private static final Pattern CONTROL_BUT_LAYOUT = Pattern.compile("(?![\n\t]|\r\n)\\p{Cc}");
 
+    private static final Pattern LINE_BREAKS = Pattern.compile("(?:\\r?\\n[ \\t]*)++");
+
     private Printable() {}
+
+    /** For a message, whose lines are joined: it may quote a value, which must not begin a line of its own. */
+    static String message(String text) {
+        return line(LINE_BREAKS.matcher(text.strip()).replaceAll("; "));
+    }
 
     /** For a value, which must not begin a line of its own either. */
     static String line(String text) {

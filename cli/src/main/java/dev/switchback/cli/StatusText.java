@@ -49,7 +49,7 @@ final class StatusText {
             int more = status.waiting().size() - 1;
             parts.add(status.waiting().getFirst() + (more > 0 ? " (and " + more + " more)" : ""));
         }
-        return Printable.line(String.join("  ", parts));
+        return Printable.message(String.join("  ", parts));
     }
 
     static String migration(MigrationStatus status) {
@@ -66,7 +66,7 @@ final class StatusText {
         status.waiting().stream()
                 .skip(1)
                 .limit(NAMES_SHOWN)
-                .forEach(reason -> text.append("  " + Printable.line(reason) + "\n"));
+                .forEach(reason -> text.append("  " + Printable.message(reason) + "\n"));
         if (whole && status.index() != null) {
             text.append(layouts(status.index()));
         }
@@ -81,7 +81,7 @@ final class StatusText {
             text.append(shadowReads(status.shadowReads()));
         }
         if (whole) {
-            status.notes().forEach(note -> text.append("note: " + Printable.line(note) + "\n"));
+            status.notes().forEach(note -> text.append("note: " + Printable.message(note) + "\n"));
         }
         if (cutOver && !status.blockers().isEmpty()) {
             text.append("the cutover is done; these stand in the way of contract:\n");
@@ -101,7 +101,7 @@ final class StatusText {
         return line(status)
                 + status.blockers().stream()
                         .findFirst()
-                        .map(blocker -> "  " + Printable.line(blocker.message()))
+                        .map(blocker -> "  " + Printable.message(blocker.message()))
                         .orElse("");
     }
 
@@ -140,12 +140,12 @@ final class StatusText {
     static String blockers(String label, List<Blocker> blockers) {
         StringBuilder text = new StringBuilder();
         for (Blocker blocker : blockers) {
-            text.append(label + " (" + blocker.code() + "): " + Printable.line(blocker.message()) + "\n");
+            text.append(label + " (" + blocker.code() + "): " + Printable.message(blocker.message()) + "\n");
             if (!blocker.keys().isEmpty()) {
                 text.append("  keys: " + some(blocker.keys()) + "\n");
             }
             if (!blocker.next().isEmpty()) {
-                text.append("  to go on: " + Printable.line(blocker.next()) + "\n");
+                text.append("  to go on: " + Printable.message(blocker.next()) + "\n");
             }
         }
         return text.toString();

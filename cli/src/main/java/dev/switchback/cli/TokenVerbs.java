@@ -24,8 +24,9 @@ import picocli.CommandLine.Parameters;
 /** Named tokens. */
 @CommandLine.Command(
         name = "tokens",
-        description = "List the named tokens, or add, rotate or revoke one.",
-        subcommands = {TokenVerbs.Add.class, TokenVerbs.Rotate.class, TokenVerbs.Revoke.class})
+        description = "List the named tokens, or add, rotate, confirm or revoke one.",
+        subcommands = {TokenVerbs.Add.class, TokenVerbs.Rotate.class, TokenVerbs.Confirm.class, TokenVerbs.Revoke.class
+        })
 final class TokenVerbs extends Verb {
     private static final Duration POLL = Duration.ofMillis(250);
 
@@ -40,8 +41,8 @@ final class TokenVerbs extends Verb {
         Stream<String> unconfirmed = list.tokens().stream()
                 .filter(TokenList.Entry::unconfirmed)
                 .map(token -> token.name()
-                        + " is from before a recovery, and works once a router has confirmed it; or run: switchback tokens rotate "
-                        + token.name());
+                        + " is from before a recovery, and works once a running router has confirmed it; or run: switchback tokens confirm "
+                        + token.name() + ", or rotate");
         return Stream.of(
                         Stream.of(
                                 list.tokens().isEmpty()
@@ -167,6 +168,19 @@ final class TokenVerbs extends Verb {
         @Override
         boolean waitsByDefault() {
             return grace.isZero();
+        }
+    }
+
+    @CommandLine.Command(
+            name = "confirm",
+            description = "After a recovery: state that a token has not ended since the backup.")
+    static final class Confirm extends ChangingVerb {
+        @Parameters(paramLabel = "NAME", description = "The token.")
+        private String name;
+
+        @Override
+        Command command() {
+            return new Command.ConfirmToken(name);
         }
     }
 

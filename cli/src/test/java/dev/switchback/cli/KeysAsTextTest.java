@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 class KeysAsTextTest extends CliFixture {
     private static final String KEY = "k\033[2J\nnext: contract";
     private static final String SHOWN = "k\\x1b[2J\\x0anext: contract";
+    private static final String QUOTED = "k\\x1b[2J; next: contract";
 
     @Test
     void aTableShowsControlCharacters() {
@@ -26,7 +27,11 @@ class KeysAsTextTest extends CliFixture {
     @Test
     void soDoBlockersAndErrors() {
         controller.on(CommandRequest.PATH, Problem.refused(List.of(new Blocker("misfits", KEY, List.of(KEY), KEY))));
-        assertThat(run("pause split").err().lines()).hasSize(3).allMatch(line -> line.endsWith(SHOWN));
+        assertThat(run("pause split").err().lines())
+                .satisfiesExactly(
+                        message -> assertThat(message).endsWith(QUOTED),
+                        keys -> assertThat(keys).endsWith(SHOWN),
+                        next -> assertThat(next).endsWith(QUOTED));
 
         controller.on(CommandRequest.PATH, Problem.of(400, "bad_key", KEY));
         assertThat(run("pause split").err()).doesNotContain("\033");

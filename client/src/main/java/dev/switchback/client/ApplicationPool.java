@@ -5,6 +5,8 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLNonTransientException;
+import java.sql.SQLTransientConnectionException;
+import java.sql.SQLTransientException;
 import java.sql.Statement;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +28,15 @@ final class ApplicationPool {
     }
 
     Connection lend() throws SQLException {
-        return source.getConnection();
+        try {
+            return source.getConnection();
+        } catch (SQLTransientException busy) {
+            // A pool whose connections are all in use gives no code, so the application could not tell that nothing has
+            // run.
+            throw busy.getSQLState() == null
+                    ? new SQLTransientConnectionException(busy.getMessage(), "08001", busy)
+                    : busy;
+        }
     }
 
     DatabaseName name() throws SQLException {

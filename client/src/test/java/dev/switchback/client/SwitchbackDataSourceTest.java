@@ -187,6 +187,21 @@ class SwitchbackDataSourceTest {
     }
 
     @Test
+    void aPoolWithNoConnectionFreeSaysThatItCanBeRunAgain() {
+        route(OLD, 1, 1);
+        DataSource busy = new PGSimpleDataSource() {
+            private static final long serialVersionUID = 1;
+
+            @Override
+            public Connection getConnection() throws SQLException {
+                throw new SQLTransientConnectionException("request timed out");
+            }
+        };
+
+        assertState("08001", () -> one(builder().store("main", List.of(busy)).build(), NAME));
+    }
+
+    @Test
     void aWaitInVainCanBeRunAgainAndALossIsUnknownOnlyWhereItMayHaveCommitted() throws SQLException {
         route(OLD, 1, 1);
         DataSource source = builder().store("main", pools("notes")).build();

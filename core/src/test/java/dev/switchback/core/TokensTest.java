@@ -176,6 +176,34 @@ class TokensTest {
     }
 
     @Test
+    void aRouterThatWasStoppedAtARevocationConfirmsNothingAfterAnyRecovery() {
+        Scenario world = new Scenario().run(add("shop", Role.APPLICATION)).run(add("ana", Role.APPLICATION));
+        State backup = world.state;
+        HeldTokens router = held(world.pass(HOUR).run(rotate("second", HOUR))).afterARestart();
+        world.pass(Duration.ofMinutes(1)).run(new Command.RevokeToken("shop"));
+
+        for (int recovery = 0; recovery < 2; recovery++) {
+            world.state = Recovery.begin(backup, "ann", "restore", "", world.pass(Duration.ofMinutes(1)).now);
+            world.input(new Input.EndRevivedTokens(router));
+            router = router.with(RevivedTokens.routing(world.state));
+            assertThat(accepted(world)).isEmpty();
+        }
+
+        assertThat(accepted(world.run(new Command.ConfirmToken("ana")))).containsExactly("ana");
+    }
+
+    @Test
+    void oneThatRestartedAndThenHeardFromTheControllersDoes() {
+        Scenario world = new Scenario().run(add("shop", Role.APPLICATION));
+        HeldTokens router = held(world).afterARestart().with(RevivedTokens.routing(world.state));
+        world.state = Recovery.begin(world.state, "ann", "restore", "", world.pass(HOUR).now);
+
+        world.input(new Input.EndRevivedTokens(router));
+
+        assertThat(accepted(world)).containsExactly("shop");
+    }
+
+    @Test
     void aRouterThatKnowsLessThanTheBackupConfirmsNothing() {
         Scenario world = new Scenario().run(add("shop", Role.APPLICATION));
         HeldTokens stale = held(world);

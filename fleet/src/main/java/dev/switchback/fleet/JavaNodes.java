@@ -106,6 +106,9 @@ final class JavaNodes implements Launcher {
         if (role == Role.AGENT) {
             options.addAll(agentsCollector());
         }
+        if (role == Role.ROUTER) {
+            options.add("-Dswitchback.cores=" + Runtime.getRuntime().availableProcessors());
+        }
         classCache().ifPresent(options::add);
         return options;
     }

@@ -133,8 +133,8 @@ public final class FleetMembers {
     }
 
     /** Runs a program to its end, and fails with its output. */
-    public static void run(String... command) {
-        unchecked(() -> Programs.run(command));
+    public static String run(String... command) {
+        return unchecked(() -> Programs.run(command));
     }
 
     private Path disk(String name) throws IOException, InterruptedException {

@@ -21,9 +21,11 @@ import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult.HandshakeStatus;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSession;
 import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.X509ExtendedTrustManager;
+import org.jspecify.annotations.Nullable;
 
 /** A node's certificate and key, which it shows as a server and as a client, and the authorities of its peers. */
 public final class NodeTls {
@@ -118,6 +120,11 @@ public final class NodeTls {
 
     public TrustManager trustManager() {
         return peers;
+    }
+
+    /** Whether the other end has shown a certificate that still counts. A session that is resumed passes {@link #trustManager} by. */
+    public boolean knows(@Nullable SSLSession session) {
+        return peers.knows(session);
     }
 
     /** For calls to other nodes. */

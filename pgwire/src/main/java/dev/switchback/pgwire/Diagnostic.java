@@ -58,6 +58,11 @@ public record Diagnostic(Map<Character, String> fields) {
         return fields.getOrDefault(ROUTINE, "");
     }
 
+    /** The warning that a commit's wait for a synchronous standby was cancelled has no code, and its words may be translated. */
+    public boolean tellsOfCancelledWait() {
+        return routine().equals("SyncRepWaitForLSN");
+    }
+
     /** Whether its sender closes the connection after it. */
     public boolean isFatal() {
         return "FATAL".equals(fields.get(SEVERITY)) || "PANIC".equals(fields.get(SEVERITY));

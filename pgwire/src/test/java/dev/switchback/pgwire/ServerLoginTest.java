@@ -9,6 +9,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.Future;
@@ -20,6 +21,7 @@ import java.net.Socket;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import jdk.net.ExtendedSocketOptions;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -69,6 +71,21 @@ class ServerLoginTest {
     void stop() throws IOException {
         server.close();
         var _ = loops.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+    }
+
+    @Test
+    void aSilentServerIsProbedWithinSeconds() throws IOException {
+        connect(null, false);
+        ask(3, "");
+        hear(1);
+        admit();
+
+        assertThat(login.syncUninterruptibly()
+                        .getNow()
+                        .channel()
+                        .config()
+                        .getOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE)))
+                .isEqualTo(10);
     }
 
     @Test

@@ -29,6 +29,9 @@ final class AgentLink {
     /** Longer than nearly every call takes the agent, so that few wait for a ping. */
     private static final long QUIET_NANOS = Duration.ofMillis(20).toNanos();
 
+    /** A silent agent holds a starting router up for so long. */
+    private static final Duration EARLY_CONNECTION_AWAITED = Duration.ofMillis(600);
+
     private static final int SWITCHING_PROTOCOLS = 101;
 
     private final AgentLinks.Shared all;
@@ -119,6 +122,12 @@ final class AgentLink {
         return call.outcome();
     }
 
+    /** Opens both connections. A failure here says nothing of the agent, since the router may be the slow one. */
+    Future<?> connect() {
+        openChannel();
+        return OnTheLoop.within(all.vertx(), EARLY_CONNECTION_AWAITED, Future.join(askOverHttp(), upgrade));
+    }
+
     private boolean sentOnChannel(AgentAttempt call, Object message) {
         if (channel == null || channel.isClosed()) {
             openChannel();
@@ -170,17 +179,20 @@ final class AgentLink {
         if (probe.isComplete() && System.nanoTime() - probedAtNanos >= PROBE_INTERVAL_NANOS) {
             probedAtNanos = System.nanoTime();
             long heardBefore = timesHeard;
-            Future<?> asked = open(all.http2(), HttpMethod.GET, "/livez", limits.writeTimeout())
-                    .compose(request -> request.exceptionHandler(_ -> {}).send().compose(HttpClientResponse::end))
-                    .onSuccess(_ -> heardOverHttp());
-            Future<?> overHttp =
-                    OnTheLoop.within(all.vertx(), limits.suspectAfter(), asked).onFailure(_ -> silentOverHttp = true);
+            Future<?> overHttp = OnTheLoop.within(all.vertx(), limits.suspectAfter(), askOverHttp())
+                    .onFailure(_ -> silentOverHttp = true);
             probe = Future.any(overHttp, ping()).transform(_ -> {
                 down = timesHeard == heardBefore;
                 return Future.succeededFuture(!down);
             });
         }
         return probe;
+    }
+
+    private Future<?> askOverHttp() {
+        return open(all.http2(), HttpMethod.GET, "/livez", limits.writeTimeout())
+                .compose(request -> request.exceptionHandler(_ -> {}).send().compose(HttpClientResponse::end))
+                .onSuccess(_ -> heardOverHttp());
     }
 
     /** Either connection can die alone, so each is tried. */

@@ -70,7 +70,7 @@ final class AgentLinks {
         return candidates.get(skip % candidates.size());
     }
 
-    private AgentLink link(String url) {
+    AgentLink link(String url) {
         return links.computeIfAbsent(url, _ -> new AgentLink(shared, URI.create(url), limits));
     }
 }

@@ -8,30 +8,30 @@ import io.vertx.core.http.HttpServerRequest;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Keeps the requests that come while a router first asks the controllers for its routes. Clients come back as soon as it listens,
+ * Keeps the requests that come while a router first asks the controllers for its routes, and connects to their agents. Clients come back as soon as it listens,
  * and would be refused for want of a moment. One for each event loop.
  */
 final class EarlyRequests implements Handler<HttpServerRequest> {
     /** Nothing is known of their senders yet. */
     private static final int MOST_KEPT = 2_000;
 
-    private final CompletableFuture<?> firstTry;
+    private final CompletableFuture<?> started;
     private final Handler<HttpServerRequest> next;
     private int kept;
 
-    EarlyRequests(CompletableFuture<?> firstTry, Handler<HttpServerRequest> next) {
-        this.firstTry = firstTry;
+    EarlyRequests(CompletableFuture<?> started, Handler<HttpServerRequest> next) {
+        this.started = started;
         this.next = next;
     }
 
     @Override
     public void handle(HttpServerRequest request) {
-        if (firstTry.isDone() || ++kept > MOST_KEPT) {
+        if (started.isDone() || ++kept > MOST_KEPT) {
             next.handle(request);
             return;
         }
         request.pause();
-        Future.fromCompletionStage(firstTry, Vertx.currentContext()).onComplete(_ -> {
+        Future.fromCompletionStage(started, Vertx.currentContext()).onComplete(_ -> {
             try {
                 // One whose client has gone would never be told so, and would keep its room.
                 if (!request.response().closed()) {

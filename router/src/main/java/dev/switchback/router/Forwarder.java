@@ -19,12 +19,14 @@ import dev.switchback.protocol.search.SearchRequest;
 import dev.switchback.protocol.spec.WhenDown;
 import dev.switchback.router.AgentLink.Outcome;
 import io.micrometer.core.instrument.Counter;
+import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,7 @@ final class Forwarder {
     private final Counter staleRejections;
     private final Counter retries;
     private final AgentLinks links;
+    private final EarlyConnections early;
     private final Allowance<ShardKey> allowance;
     private final Allowance<String> searchAllowance;
     private final Retries paced;
@@ -89,6 +92,19 @@ final class Forwarder {
         this.staleRejections = server.metrics().counter("switchback.router.stale.rejections");
         this.retries = server.metrics().counter("switchback.router.retries");
         this.links = new AgentLinks(server, config, limits, format);
+        this.early = new EarlyConnections(agent -> links.link(agent).connect());
+    }
+
+    /** Call it on its loop. It ends once the agents of the routes that {@code firstRoutes} brings have been tried, and goes on with later routes. */
+    CompletableFuture<?> connectAhead(CompletableFuture<?> firstRoutes) {
+        Context loop = vertx.getOrCreateContext();
+        routes.watch(() -> loop.runOnContext(_ -> {
+            var _ = early.follow(routes.table());
+        }));
+        return Future.fromCompletionStage(firstRoutes, loop)
+                .transform(_ -> early.follow(routes.table()))
+                .toCompletionStage()
+                .toCompletableFuture();
     }
 
     void requireRoom(String dataset, int shard, boolean write, Budget.Share share) {

@@ -17,6 +17,8 @@ import io.vertx.core.http.HttpServerRequest;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -73,7 +75,8 @@ public final class RouterNode implements AutoCloseable {
             }
             SqlPort port = opened;
             Predicate<HttpServerRequest> forPort = port == null ? _ -> false : callsOfNodes(server, port, databases);
-            server.listenWithoutRoutes(Limits.BODY_BYTES, roll::isServing, () -> {
+            CountDownLatch connecting = new CountDownLatch(EVENT_LOOPS);
+            server.listenWithoutRoutes(Limits.BODY_BYTES, () -> roll.isServing() && connecting.getCount() == 0, () -> {
                 Forwarder forwarder = new Forwarder(server, config, routes, limits, ChannelFormat.RECORDS);
                 ServiceProxy services = new ServiceProxy(server, routes, limits);
                 SlowClients slowClients = new SlowClients(server.vertx(), limits);
@@ -83,7 +86,9 @@ public final class RouterNode implements AutoCloseable {
                         roll, routes, budget, forwarder, services, slowClients, turnstile, server.metrics());
                 ClientConnections connections =
                         new ClientConnections(budget, config.tls() != null, limits.clientTimeout());
-                return new EarlyRequests(roll.firstTry(), request -> {
+                CompletableFuture<?> connected =
+                        forwarder.connectAhead(roll.firstTry()).thenRun(connecting::countDown);
+                return new EarlyRequests(connected, request -> {
                     connections.noteUsed(request.connection());
                     admit(request, server.door(), routes, roll);
                     if (!forPort.test(request)) {

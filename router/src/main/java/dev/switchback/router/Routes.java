@@ -17,9 +17,11 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** What a router routes by: the controllers' latest table, and whatever newer routes the stores have shown it since. */
 final class Routes {
@@ -30,6 +32,9 @@ final class Routes {
     private final List<Runnable> watchers = new CopyOnWriteArrayList<>();
 
     private final LayoutNames names;
+
+    /** The routes that a store has shown, and the controllers have yet to. */
+    private final Map<Place, List<Route>> shown = new HashMap<>();
 
     Routes() {
         this(new LayoutNames(_ -> CompletableFuture.completedFuture(new KnownLayouts(Map.of()))));
@@ -99,25 +104,53 @@ final class Routes {
     }
 
     synchronized void recall(HeldTokens ofLastRun) {
-        tokens = ofLastRun;
+        tokens = ofLastRun.afterARestart();
     }
 
     /**
-     * Takes a later revision whole. Forgetting a learned route costs one more rejection, whereas keeping it could carry
-     * it over into another dataset that was adopted under the same name.
+     * Takes a later revision. A move's links report a handoff one by one, and each time the SQL sessions of the others would go back to
+     * the store that they have left. So what the stores have shown of that very move is kept. Any other learned route is forgotten, which costs
+     * one more rejection, whereas keeping it could carry it over into another dataset that was adopted under the same name.
      */
     synchronized void offer(RoutingTable offered) {
         if (offered.revision() > table.revision()) {
-            replace(offered);
+            shown.keySet()
+                    .removeIf(link -> !isSameMove(
+                            table.datasets().get(link.dataset()),
+                            offered.datasets().get(link.dataset())));
+            take(offered);
         }
     }
 
     synchronized void replace(RoutingTable offered) {
+        shown.clear();
+        take(offered);
+    }
+
+    private static boolean isSameMove(@Nullable DatasetRoutes held, @Nullable DatasetRoutes offered) {
+        return held != null
+                && offered != null
+                && offered.slicing().target() != null
+                && offered.shapedAt().equals(held.shapedAt())
+                && offered.layouts().equals(held.layouts())
+                && offered.shards().size() == held.shards().size()
+                && !held.epoch().isAfter(offered.epoch());
+    }
+
+    private void take(RoutingTable offered) {
         keyring = new Keyring(offered.tokens());
         tokens = tokens.with(offered);
         offered.datasets().forEach((dataset, routes) -> names.note(dataset, routes.layouts()));
-        table = offered.whole();
-        aheadOfControllers = false;
+        RoutingTable next = offered.whole();
+        for (var link : List.copyOf(shown.entrySet())) {
+            Optional<RoutingTable> ahead = withNewer(next, link.getKey(), link.getValue());
+            next = ahead.orElse(next);
+            if (ahead.isEmpty()) {
+                shown.remove(link.getKey());
+            }
+        }
+        table = next;
+        aheadOfControllers = !shown.isEmpty();
         watchers.forEach(Runnable::run);
     }
 
@@ -148,7 +181,23 @@ final class Routes {
                 || shard >= routes.shards().size()) {
             return;
         }
-        ShardRoutes held = routes.shards().get(shard);
+        Place place = new Place(dataset, shard);
+        withNewer(table, place, inStore).ifPresent(ahead -> {
+            ShardRoutes merged = place.in(ahead);
+            merged.routes().stream()
+                    .map(Route::authority)
+                    .distinct()
+                    .forEach(layout -> names.askIfUnknown(dataset, layout, merged.agents()));
+            shown.put(place, merged.routes());
+            table = ahead;
+            aheadOfControllers = true;
+            watchers.forEach(Runnable::run);
+        });
+    }
+
+    /** Empty if none of them is newer. */
+    private static Optional<RoutingTable> withNewer(RoutingTable known, Place place, List<Route> inStore) {
+        ShardRoutes held = place.in(known);
         List<Route> merged = new ArrayList<>(held.routes());
         for (int bucket = 0; bucket < Math.min(merged.size(), inStore.size()); bucket++) {
             if (inStore.get(bucket).epoch().isAfter(merged.get(bucket).epoch())) {
@@ -156,18 +205,21 @@ final class Routes {
             }
         }
         if (merged.equals(held.routes())) {
-            return;
+            return Optional.empty();
         }
-        merged.stream()
-                .map(Route::authority)
-                .distinct()
-                .forEach(layout -> names.askIfUnknown(dataset, layout, held.agents()));
+        DatasetRoutes routes = Objects.requireNonNull(known.datasets().get(place.dataset()));
         List<ShardRoutes> shards = new ArrayList<>(routes.shards());
-        shards.set(shard, new ShardRoutes(held.agents(), merged));
-        Map<String, DatasetRoutes> datasets = new HashMap<>(table.datasets());
-        datasets.put(dataset, routes.with(shards));
-        table = table.with(datasets);
-        aheadOfControllers = true;
-        watchers.forEach(Runnable::run);
+        shards.set(place.shard(), new ShardRoutes(held.agents(), merged));
+        Map<String, DatasetRoutes> datasets = new HashMap<>(known.datasets());
+        datasets.put(place.dataset(), routes.with(shards));
+        return Optional.of(known.with(datasets));
+    }
+
+    private record Place(String dataset, int shard) {
+        ShardRoutes in(RoutingTable table) {
+            return Objects.requireNonNull(table.datasets().get(dataset))
+                    .shards()
+                    .get(shard);
+        }
     }
 }

@@ -20,6 +20,7 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -71,6 +72,17 @@ class ChannelTest extends RouterFixture {
         var _ = putOnTheSameLoop();
         await(channels.script::isEmpty);
         Thread.sleep(SHORT);
+    }
+
+    @Test
+    void aRouterOpensItsChannelsToTheFirstAgentsBeforeAnyRequest() throws IOException {
+        AtomicInteger asked = new AtomicInteger();
+        spareAgent.upgrades = _ -> asked.incrementAndGet();
+        start(patient());
+        await(() -> channels.open() == Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 2));
+
+        assertThat(agent.requests).isEmpty();
+        assertThat(asked).hasValue(0);
     }
 
     @Test

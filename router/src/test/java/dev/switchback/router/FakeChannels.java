@@ -41,6 +41,10 @@ final class FakeChannels {
         upgrade.toNetSocket().onSuccess(socket -> ends.add(new End(socket)));
     }
 
+    int open() {
+        return ends.size() - closed.get();
+    }
+
     /** As a firewall does that has forgotten them. */
     void silenceThoseOpen() {
         ends.forEach(end -> end.silent = true);

@@ -11,13 +11,16 @@ import dev.switchback.stores.api.SearchStore.Mark;
 import dev.switchback.stores.api.Source.Change;
 import dev.switchback.stores.api.Source.State;
 import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.api.Watch;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,6 +41,10 @@ final class IndexSourceWatch implements AutoCloseable {
     private final IndexLayout layout;
     private final IndexWriteAliases writeAliases;
     private final WorkerLoops loops;
+
+    /** The shards whose watch has called for the next look. Only the looking thread uses it. */
+    private final Set<Integer> stirred = new TreeSet<>();
+
     private volatile List<Integer> changed = List.of();
     private volatile boolean matched;
     private long markDueNanos = System.nanoTime();
@@ -55,7 +62,7 @@ final class IndexSourceWatch implements AutoCloseable {
         loops.startLooking(
                 this::look,
                 () -> IntStream.range(0, index.slicing().shards())
-                        .mapToObj(shard -> index.feed(shard).watch())
+                        .<Watch>mapToObj(ShardWatch::new)
                         .toList(),
                 new Signal());
         loops.afterEachLook(
@@ -95,12 +102,51 @@ final class IndexSourceWatch implements AutoCloseable {
 
     /** A silent shard is not watched, since that would hold up the looks at the others. */
     private Optional<Rest.Settled> look() {
-        changed = index.sources().changed(layout.id()).join();
+        List<Integer> named = List.copyOf(stirred);
+        stirred.clear();
+        // Or a change on each shard would have all of them asked.
+        changed = (named.isEmpty() || behind != null
+                        ? index.sources().changed(layout.id())
+                        : index.sources().changedAmong(layout.id(), named))
+                .join();
         boolean allAnswer =
                 index.sources().answering(layout.id()).size() == index.slicing().shards();
         matched = changed.isEmpty() && (matched || allAnswer);
         loops.looked();
         return changed.isEmpty() && allAnswer ? Optional.of(new Rest.Settled(changed, BACKSTOP)) : Optional.empty();
+    }
+
+    /** A look that finds a shard changed or silent ends these, so the next asks all. */
+    private final class ShardWatch implements Watch {
+        private final int shard;
+        private final Watch watch;
+        private boolean covered;
+
+        ShardWatch(int shard) {
+            this.shard = shard;
+            this.watch = index.feed(shard).watch();
+        }
+
+        @Override
+        public boolean cover(Runnable onChange) {
+            covered = watch.cover(onChange);
+            return covered;
+        }
+
+        @Override
+        public boolean takeChange() {
+            boolean hasChanged = watch.takeChange();
+            if (hasChanged || !covered) {
+                stirred.add(shard);
+            }
+            return hasChanged;
+        }
+
+        @Override
+        public void close() {
+            stirred.remove(shard);
+            watch.close();
+        }
     }
 
     private void followOrMark() throws InterruptedException {

@@ -154,12 +154,20 @@ final class IndexSources {
         return ask(layout, null).thenApply(Answers::changed);
     }
 
+    /** The same, of these shards alone. */
+    CompletableFuture<List<Integer>> changedAmong(LayoutId layout, List<Integer> shards) {
+        return ask(layout, shards, null).thenApply(Answers::changed);
+    }
+
     /** @param patience absent for one who can do without a shard's word */
     CompletableFuture<Answers> ask(LayoutId layout, @Nullable Duration patience) {
+        return ask(layout, IntStream.range(0, index.slicing().shards()).boxed().toList(), patience);
+    }
+
+    private CompletableFuture<Answers> ask(LayoutId layout, List<Integer> shards, @Nullable Duration patience) {
         questions.keySet().removeIf(id -> index.layout(id.layout()).isEmpty());
-        List<CompletableFuture<Answer<Boolean>>> answers = IntStream.range(
-                        0, index.slicing().shards())
-                .mapToObj(shard -> questions
+        List<CompletableFuture<Answer<Boolean>>> answers = shards.stream()
+                .map(shard -> questions
                         .computeIfAbsent(
                                 new Id(shard, layout),
                                 _ -> new Question<>(
@@ -169,14 +177,17 @@ final class IndexSources {
                         .ask(patience))
                 .toList();
         return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
-                .thenApply(_ -> new Answers(lacking(answers, Answer::value), lacking(answers, Answer::fresh)));
+                .thenApply(_ ->
+                        new Answers(lacking(shards, answers, Answer::value), lacking(shards, answers, Answer::fresh)));
     }
 
     private static List<Integer> lacking(
-            List<CompletableFuture<Answer<Boolean>>> answers, Predicate<Answer<Boolean>> quality) {
+            List<Integer> shards,
+            List<CompletableFuture<Answer<Boolean>>> answers,
+            Predicate<Answer<Boolean>> quality) {
         return IntStream.range(0, answers.size())
-                .filter(shard -> !quality.test(answers.get(shard).join()))
-                .boxed()
+                .filter(place -> !quality.test(answers.get(place).join()))
+                .mapToObj(shards::get)
                 .toList();
     }
 

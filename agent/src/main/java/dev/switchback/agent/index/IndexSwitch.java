@@ -156,10 +156,12 @@ final class IndexSwitch {
     private void handOver(Route wanted, IndexLayout target, @Nullable IndexLayout leaving) throws InterruptedException {
         if (leaving != null && leaving.id().value() < target.id().value()) {
             // The gate saw an earlier look.
-            index.store().obstacleToCutover(target).ifPresent(obstacle -> {
-                throw new ProblemException(Problem.refused(List.of(obstacle)));
-            });
+            index.store().obstacleToCutover(target).ifPresent(IndexSwitch::halt);
         } else if (leaving != null && leaving.id().value() > target.id().value()) {
+            if (index.orders().attached().stream()
+                    .noneMatch(each -> each.detached() && each.layout().equals(leaving))) {
+                index.store().obstacleToRollback(leaving, target).ifPresent(IndexSwitch::halt);
+            }
             passSettingsBack(leaving, target);
         }
         // Before the close too, which shortens the hold, and closes nothing if the target is down.
@@ -192,7 +194,11 @@ final class IndexSwitch {
         }
     }
 
-    /** Nothing may stop a rollback. */
+    private static void halt(Blocker obstacle) {
+        throw new ProblemException(Problem.refused(List.of(obstacle)));
+    }
+
+    /** Nothing may stop a detach. */
     private void passSettingsBack(IndexLayout leaving, IndexLayout target) {
         try {
             index.store().passSettingsBack(leaving, target);

@@ -23,6 +23,7 @@ import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.Sessions;
 import dev.switchback.stores.api.Watch;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,10 +39,20 @@ final class IndexTarget implements WorkTarget, AutoCloseable {
     /** Searches and waiting writers drain the outbox for themselves, so a shorter one would only make smaller batches. */
     private static final Duration TEND_INTERVAL = Duration.ofMillis(200);
 
+    private static final Duration TEND_INTERVAL_FOR_A_SHARD = Duration.ofMillis(10);
+    private static final Duration LONGEST_TEND_INTERVAL = Duration.ofMillis(600);
     private static final Duration TEND_INTERVAL_WHILE_BEHIND = Duration.ofMillis(25);
 
     /** For what no watch notices, such as a change to our own tables by hand. The alias is put right as often. */
     private static final Duration BACKSTOP = Duration.ofSeconds(10);
+
+    /** With more shards than this, the looks of all would take whole processors. */
+    private static final int FEW_SHARDS = 8;
+
+    /** While a copy or a round goes well, a look only counts the records. Each step is followed by one anyway. */
+    private static final Duration DOZE_FOR_A_SHARD = Duration.ofMillis(50);
+
+    private static final Duration LONGEST_DOZE = Duration.ofSeconds(3);
 
     private record Sighting(Epoch ordersEpoch, Feed.Seen seen, IndexReport.Facts facts) {}
 
@@ -155,6 +166,7 @@ final class IndexTarget implements WorkTarget, AutoCloseable {
         IndexOrders orders = index.orders();
         Route serving = switcher == null ? null : switcher.serving();
         List<LayoutId> removed = switcher == null ? List.of() : switcher.removed(orders);
+        loops.dozeFor(Duration.ZERO);
         Feed.Seen seen = feed.look();
         Sighting before = sighting;
         IndexReport.Facts facts = new IndexReport.Facts(
@@ -163,8 +175,12 @@ final class IndexTarget implements WorkTarget, AutoCloseable {
         worker.count(seen.layouts().stream()
                 .mapToLong(each -> each.copiedRecords() + each.verifiedRecords())
                 .sum());
+        int shards = index.slicing().shards();
+        if (shards > FEW_SHARDS && due(seen).isPresent() && isInStep(seen, facts) && isWell()) {
+            loops.dozeFor(Collections.min(List.of(DOZE_FOR_A_SHARD.multipliedBy(shards), LONGEST_DOZE)));
+        }
         worker.looked(before == null || !before.facts().equals(facts));
-        return isSettled(seen, facts) && isWell()
+        return due(seen).isEmpty() && isInStep(seen, facts) && isWell()
                 ? Optional.of(new Rest.Settled(List.of(orders, facts), BACKSTOP))
                 : Optional.empty();
     }
@@ -187,12 +203,11 @@ final class IndexTarget implements WorkTarget, AutoCloseable {
     }
 
     /** Whether the shard has carried out the orders, and has no fault that a write could mend. */
-    private boolean isSettled(Feed.Seen seen, IndexReport.Facts facts) {
+    private boolean isInStep(Feed.Seen seen, IndexReport.Facts facts) {
         IndexOrders orders = index.orders();
         return !orders.releasing()
                 && seen.epoch().equals(orders.epoch())
                 && !seen.outdated()
-                && due(seen).isEmpty()
                 && facts.layouts().stream()
                         .allMatch(layout -> layout.faults().isEmpty()
                                 && layout.cutoverBlockers().isEmpty())
@@ -274,7 +289,16 @@ final class IndexTarget implements WorkTarget, AutoCloseable {
 
     @Override
     public Duration tendInterval() {
-        return index.couriers(shard).anyMatch(IndexCourier::isBehind) ? TEND_INTERVAL_WHILE_BEHIND : TEND_INTERVAL;
+        return index.couriers(shard).anyMatch(IndexCourier::isBehind)
+                ? TEND_INTERVAL_WHILE_BEHIND
+                : usualTendInterval();
+    }
+
+    private Duration usualTendInterval() {
+        return Duration.ofMillis(Math.clamp(
+                TEND_INTERVAL_FOR_A_SHARD.toMillis() * index.slicing().shards(),
+                TEND_INTERVAL.toMillis(),
+                LONGEST_TEND_INTERVAL.toMillis()));
     }
 
     private List<IndexReport.Condition> conditions(Feed.Seen seen) {
@@ -344,10 +368,16 @@ final class IndexTarget implements WorkTarget, AutoCloseable {
             return;
         } else if (IndexTrust.isRecorded(index, due.layout(), index.store().runs(due.layout()))) {
             worker.patiently(filling, wanted, feed.verification(layout)::armTriggers);
-            if (!index.sources().changed(layout).join().isEmpty()) {
+            if (!index.sources().changedAmong(layout, List.of(shard)).join().isEmpty()) {
                 return;
             }
             feed.verification(layout).beginRound(due.verifyRound());
+            // The others are asked only now, when all parts come at once and share the asking.
+            if (!index.basis(due).haveAllBegun()
+                    || !index.sources().changed(layout).join().isEmpty()) {
+                loops.awaitFreshLook();
+                return;
+            }
             try (IndexCheck check = IndexCheck.begin(index, shard, due).orElse(null)) {
                 if (check == null) {
                     return;
@@ -388,7 +418,10 @@ final class IndexTarget implements WorkTarget, AutoCloseable {
     @Override
     public void tend() {
         List<IndexCourier> couriers = index.couriers(shard).toList();
-        IndexCourier.drainAll(couriers.stream(), AgentReport.INTERVAL)
+        // A search may just have done it.
+        IndexCourier.drainAll(
+                        couriers.stream().filter(each -> each.isBehind() || !each.isCurrent(TEND_INTERVAL)),
+                        AgentReport.INTERVAL)
                 .exceptionally(_ -> null)
                 .join();
         couriers.forEach(IndexCourier::compactIfDue);

@@ -94,9 +94,7 @@ final class IndexWatch implements AutoCloseable {
         });
         loops.start(layout.concreteIndex() + " aliases", new Signal(), ALIAS_INTERVAL, () -> {
             try {
-                obstacleToCutover = awaitsCutover()
-                        ? index.store().obstacleToCutover(layout).orElse(null)
-                        : null;
+                obstacleToCutover = obstacleToServing().orElse(null);
                 index.store().hideTombstones(layout);
             } catch (StoreException e) {
                 LOG.debug("the aliases of {} stay as they are for now: {}", layout.concreteIndex(), e.getMessage());
@@ -126,9 +124,16 @@ final class IndexWatch implements AutoCloseable {
         }
     }
 
-    private boolean awaitsCutover() {
+    /** A rollback is a cutover to the earlier layout. */
+    private Optional<Blocker> obstacleToServing() {
         Route serving = index.orders().serving();
-        return serving != null && serving.authority().value() < layout.id().value();
+        if (serving == null || serving.authority().equals(layout.id())) {
+            return Optional.empty();
+        }
+        return serving.authority().value() < layout.id().value()
+                ? index.store().obstacleToCutover(layout)
+                : index.layout(serving.authority())
+                        .flatMap(leaving -> index.store().obstacleToRollback(leaving, layout));
     }
 
     Optional<Blocker> obstacleToCutover() {

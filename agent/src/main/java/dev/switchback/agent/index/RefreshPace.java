@@ -14,6 +14,9 @@ final class RefreshPace {
     /** Each refresh also costs every shard of the dataset a few queries, all from one agent. */
     private static final Duration REST_FOR_EACH_SHARD = Duration.ofMillis(1);
 
+    /** On more shards than this they take whole processors, and the rest grows three times as fast. */
+    private static final int FEW_SHARDS = 16;
+
     private static final int REMEMBERED = 5;
 
     private final long shortestNanos;
@@ -21,7 +24,9 @@ final class RefreshPace {
     private int next;
 
     RefreshPace(int shards) {
-        shortestNanos = REST_FOR_EACH_SHARD.multipliedBy(shards).toNanos();
+        shortestNanos = REST_FOR_EACH_SHARD
+                .multipliedBy(shards + 2L * Math.max(0, shards - FEW_SHARDS))
+                .toNanos();
     }
 
     /** It goes by the median, or the searches that one slow refresh has held would be held as long again. */

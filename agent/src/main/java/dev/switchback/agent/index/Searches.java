@@ -60,6 +60,7 @@ final class Searches {
     private final Semaphore turns = new Semaphore(AT_ONCE, true);
     private final AtomicLong latestSwitch = new AtomicLong();
     private volatile Feed.@Nullable Fence known;
+    private volatile long knownSinceNanos;
 
     Searches(ServedIndex index, Executor threads, LongSupplier patienceClockNanos) {
         this.patienceClockNanos = patienceClockNanos;
@@ -323,7 +324,9 @@ final class Searches {
                             "search_unavailable",
                             shared.trouble().orElse("the index did not get the writes of every shard in time"));
                 }
-                if (!check(patience).equals(fence)) {
+                // Another search's reading will do here, since each checks for itself before it answers.
+                boolean wasJustRead = System.nanoTime() - knownSinceNanos < Patience.POLL.toNanos();
+                if (!(wasJustRead && fence.equals(known)) && !check(patience).equals(fence)) {
                     return false;
                 }
             }
@@ -344,6 +347,7 @@ final class Searches {
                         "search_unavailable",
                         "the search fence on the dataset's first shard is closed, or out of reach"));
         known = fence;
+        knownSinceNanos = System.nanoTime();
         latestSwitch.accumulateAndGet(fence.epoch().value(), Math::max);
         return fence;
     }

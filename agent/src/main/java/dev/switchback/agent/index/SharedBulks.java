@@ -6,6 +6,7 @@ import dev.switchback.stores.api.SearchStore.Document;
 import dev.switchback.stores.api.SearchStore.Refusal;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Joins the small writes of one layout's couriers. A document alone in a bulk costs the cluster twenty times what one of
@@ -21,6 +23,13 @@ import java.util.concurrent.TimeUnit;
  */
 final class SharedBulks {
     private static final int AT_ONCE = 2;
+
+    /** From so many in one bulk on, the next starts only after a while, and so is as full. */
+    private static final int FEWEST_SHARES_TO_GATHER = 3;
+
+    private static final Duration GATHERING_FOR_A_SHARE = Duration.ofMillis(3);
+    private static final Duration USUAL_GATHERING = Duration.ofMillis(12);
+    private static final Duration LONGEST_GATHERING = Duration.ofMillis(100);
     private static final int LARGEST_SHARE_CHARS = 64 << 10;
 
     private record Share(List<Document> documents, CompletableFuture<Map<Integer, Refusal>> refusals) {}
@@ -30,6 +39,8 @@ final class SharedBulks {
     private final Duration longestWait;
     private final Semaphore turns = new Semaphore(AT_ONCE, true);
     private final Map<Long, List<Share>> waitingByDoor = new HashMap<>();
+    private volatile Duration latestBulk = Duration.ZERO;
+    private volatile long nextStartNanos = System.nanoTime();
 
     /** @param longestWait after this a bulk goes without its turn, so that one which hangs holds up only its own writers */
     SharedBulks(SearchStore store, IndexLayout layout, Duration longestWait) {
@@ -65,16 +76,31 @@ final class SharedBulks {
     }
 
     private synchronized List<Share> takeWaiting(long door) {
-        return Objects.requireNonNull(waitingByDoor.remove(door));
+        List<Share> shares = Objects.requireNonNull(waitingByDoor.remove(door));
+        nextStartNanos =
+                System.nanoTime() + gatheringAfter(shares.size(), latestBulk).toNanos();
+        return shares;
+    }
+
+    /** A slow cluster gets no more bulks at once than a quick one, although they do not wait for their turns. */
+    static Duration gatheringAfter(int shares, Duration bulk) {
+        return shares < FEWEST_SHARES_TO_GATHER
+                ? Duration.ZERO
+                : Collections.max(List.of(
+                        Collections.min(List.of(GATHERING_FOR_A_SHARE.multipliedBy(shares), USUAL_GATHERING)),
+                        Collections.min(List.of(bulk, LONGEST_GATHERING))));
     }
 
     private void sendInTurn(long door) {
+        LockSupport.parkNanos(nextStartNanos - System.nanoTime());
         boolean hasTurn = awaitTurn();
         List<Share> shares = takeWaiting(door);
         try {
             List<Document> all =
                     shares.stream().flatMap(share -> share.documents().stream()).toList();
+            long began = System.nanoTime();
             answer(shares, store.write(layout, door, all));
+            latestBulk = Duration.ofNanos(System.nanoTime() - began);
         } catch (RuntimeException | Error failure) {
             shares.forEach(share -> share.refusals().completeExceptionally(failure));
         } finally {

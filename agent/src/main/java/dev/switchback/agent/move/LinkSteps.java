@@ -1,11 +1,14 @@
 package dev.switchback.agent.move;
 
 import dev.switchback.agent.move.copy.LoadCarrier;
+import dev.switchback.agent.move.copy.Preload;
 import dev.switchback.agent.move.recovery.Arbiter;
 import dev.switchback.agent.move.recovery.LinkSweep;
 import dev.switchback.agent.move.recovery.Reconciler;
 import dev.switchback.agent.move.schema.UncarriedRows;
 import dev.switchback.agent.move.schema.ViewRefreshes;
+import dev.switchback.agent.move.stream.Changeover;
+import dev.switchback.agent.move.stream.Deployer;
 import dev.switchback.agent.move.stream.End;
 import dev.switchback.agent.move.stream.LinkMarks;
 import dev.switchback.agent.move.stream.LinkSequences;
@@ -54,6 +57,7 @@ final class LinkSteps {
     private final Runnable requireIndexesFollowed;
     private final ViewRefreshes refreshes;
     private final UncarriedRows uncarriedRows;
+    private final Preload preload;
 
     LinkSteps(
             StorePair ends,
@@ -61,7 +65,9 @@ final class LinkSteps {
             LockAttempt attempt,
             Runnable requireIndexesFollowed,
             ViewRefreshes refreshes,
-            UncarriedRows uncarriedRows) {
+            UncarriedRows uncarriedRows,
+            Preload preload) {
+        this.preload = preload;
         this.uncarriedRows = uncarriedRows;
         this.refreshes = refreshes;
         this.requireIndexesFollowed = requireIndexesFollowed;
@@ -88,6 +94,7 @@ final class LinkSteps {
     }
 
     private void runWithBothStores(MigrationOrders.Stage stage) throws InterruptedException {
+        ends.deployer().ifPresent(Deployer::level);
         // The new store first, so that one which cannot be reached leaves the old store as it is.
         Standing ofNew = next.fences().read().orElseGet(this::installBoth);
         Standing ofOld = old.installed(dataset, attempt);
@@ -135,14 +142,16 @@ final class LinkSteps {
         if (isEmpty(epochs)) {
             return;
         }
+        StageTimes times = new StageTimes();
         if (ofTarget.fences().stream().noneMatch(Standing.Fence::authority)) {
             if (to.equals(next)) {
                 next.fences().giveKeys(attempt);
                 next.fences().finishKeys(attempt);
             }
-            to.side().takeTypeNumbers();
+            to.side().takeTypeNumbers(Fences.Occasion.HANDOFF);
             to.side().warmTraffic(SESSIONS_THAT_SERVE * ownLinksAt(to));
         }
+        times.ended("warming");
         // Before the close too, so that the closed time is a few round trips, and so that a mirror which refuses closes
         // nothing.
         ends.drain(from);
@@ -151,20 +160,28 @@ final class LinkSteps {
             new LoadCarrier(ends, dataset, attempt, isAllForOld()).carry();
         }
         // It has the slices still, if their handoff to the other end was called off before it began.
-        try (Fences.Hold held = holdIfOpen(to, ofTarget, epochs)) {
+        try (Fences.Hold held = holdIfOpen(to, ofTarget, epochs);
+                Changeover.UnderWay _ = ends.changeover().begin()) {
+            times.ended("the first drain");
             requireAt(from.fences().close(epochs, attempt), epochs);
+            times.ended("closing");
             // A store that has nothing in flight at any other epoch may be on a restored disk.
             if (!areAt(ends.drain(from), epochs)) {
                 throw overtaken();
             }
+            times.ended("the last drain");
             refreshes.repeatIn(List.of(to));
             if (to.equals(next)) {
                 // The gate saw an earlier look. Without a verdict the new store declines, and the old one opens again.
                 next.side().requireBasis(old.side().basis());
             }
             passSequences(from, Collections.max(epochs));
+            times.ended("checks");
             open(held.fences(), epochs, Fences.Occasion.HANDOFF);
+            times.ended("opening");
         }
+        LoggerFactory.getLogger(LinkSteps.class)
+                .info("{} has handed over to {}, in ms: {}", from.name(), to.name(), times);
     }
 
     /** How many of that server's links this link's agent has. */
@@ -187,7 +204,9 @@ final class LinkSteps {
         Epoch detach = Ordered.move(dataset).detachedAt();
         if (detach == null && !before.suspended() && before.valid() && before.alone()) {
             // The new store has never been its mirror, so there is nothing to reconcile, and no need to close.
-            beginReadmitOfNew(attempt);
+            if (preload.goesFirst(dataset, beginReadmitOfNew(attempt))) {
+                return;
+            }
             next.fences().endReadmit(epoch, before);
             ends.both().forEach(end -> end.side().warmCourier());
             old.fences().attach(epoch, attempt);
@@ -265,7 +284,7 @@ final class LinkSteps {
         // A readmit may carry out a handoff that never began.
         boolean newServed = newBefore.fences().stream().anyMatch(Standing.Fence::authority);
         if (!isEmpty(newServed ? owedTo(old, ofOld) : owedTo(next, ofNew))) {
-            (newServed ? old : next).side().takeTypeNumbers();
+            (newServed ? old : next).side().takeTypeNumbers(Fences.Occasion.READMIT);
         }
         if (!isEmpty(owedTo(next, ofNew))) {
             next.fences().giveKeys(locks);
@@ -334,7 +353,14 @@ final class LinkSteps {
             }
             if (orders.boot() != null) {
                 String boot = ShardFacts.oldBootOf(orders.boot());
-                refreshes.recomputeAfter(() -> held.fences().detach(orders.epoch(), boot, attempt.insisting()));
+                Runnable detach = () -> held.fences().detach(orders.epoch(), boot, attempt.insisting());
+                if (ofOld.valid() && ofOld.alone() && !ofOld.suspended()) {
+                    // A slow look has the step repeated. To hold the views again would take the sessions that looks
+                    // need.
+                    detach.run();
+                } else {
+                    refreshes.recomputeAfter(detach);
+                }
             }
         }
     }

@@ -5,6 +5,8 @@ import static dev.switchback.agent.move.stream.Ordered.stage;
 import dev.switchback.agent.move.LinkDuties.Duty;
 import dev.switchback.agent.move.recovery.LinkSweep;
 import dev.switchback.agent.move.schema.ViewRefreshes;
+import dev.switchback.agent.move.stream.ChorePace;
+import dev.switchback.agent.move.stream.Deployer;
 import dev.switchback.agent.move.stream.LinkMarks;
 import dev.switchback.agent.move.stream.LinkSequences;
 import dev.switchback.agent.move.stream.Lookout;
@@ -38,7 +40,7 @@ final class LinkTending {
     private final LinkSweep sweep;
     private final IntFunction<Fences> oldFencesOfLink;
     private final OutboxDedupe dedupe = new OutboxDedupe();
-    private volatile Duration untilNextTurn = Lookout.BETWEEN_GLANCES;
+    private volatile Duration untilNextTurn = ChorePace.USUAL.betweenGlances();
     private volatile boolean sequencesGathered;
 
     LinkTending(
@@ -65,8 +67,10 @@ final class LinkTending {
         Set<Duty> duties = called.tending();
         DatasetOrders orders = called.orders();
         ShardOrders own = orders.shards().get(ends.link());
-        untilNextTurn = Lookout.BETWEEN_GLANCES;
+        ChorePace pace = ChorePace.of(orders);
+        untilNextTurn = pace.betweenGlances();
         if (duties.contains(Duty.RESOLVE)) {
+            ends.deployer().ifPresent(Deployer::check);
             ends.resolver().keepRunning();
         } else {
             ends.commit().forgetTrouble();
@@ -91,8 +95,9 @@ final class LinkTending {
             Optional<Look> look = Objects.requireNonNull(called.seen()).look();
             marks.markIfDue(
                     called.isAllAtOld() && post.isQuiet(),
-                    look.orElseThrow().facts().epoch());
-            sequences.tendIfDue();
+                    look.orElseThrow().facts().epoch(),
+                    pace);
+            sequences.tendIfDue(pace);
             refreshes.repeatIfDue();
             misfits.tend(orders, look);
             boolean sweeping = duties.contains(Duty.SWEEP) && !hasTrouble.getAsBoolean() && sweep.turn();

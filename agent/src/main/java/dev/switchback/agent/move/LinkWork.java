@@ -4,10 +4,13 @@ import static dev.switchback.agent.move.stream.Ordered.stage;
 
 import dev.switchback.agent.move.copy.LinkMirror;
 import dev.switchback.agent.move.copy.PlainChunks;
+import dev.switchback.agent.move.copy.Preload;
 import dev.switchback.agent.move.recovery.CatchUp;
 import dev.switchback.agent.move.recovery.DetachedStore;
 import dev.switchback.agent.move.recovery.LinkVitals;
+import dev.switchback.agent.move.recovery.NewDisk;
 import dev.switchback.agent.move.recovery.OldServerReturn;
+import dev.switchback.agent.move.recovery.OldSilence;
 import dev.switchback.agent.move.schema.UncarriedRows;
 import dev.switchback.agent.move.schema.ViewRefreshes;
 import dev.switchback.agent.move.stream.End;
@@ -15,6 +18,7 @@ import dev.switchback.agent.move.stream.LinkMarks;
 import dev.switchback.agent.move.stream.LinkSequences;
 import dev.switchback.agent.move.stream.Lookout;
 import dev.switchback.agent.move.stream.StorePair;
+import dev.switchback.agent.worker.Preloading;
 import dev.switchback.agent.worker.ShardOrLink;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
@@ -47,6 +51,7 @@ public final class LinkWork implements ShardOrLink {
     private final StorePair ends;
     private final Runnable requireIndexesFollowed;
     private final LinkMirror mirror;
+    private final Preload preload;
     private final LinkMarks marks;
     private final ViewRefreshes refreshes;
     private final UncarriedRows uncarriedRows;
@@ -55,6 +60,8 @@ public final class LinkWork implements ShardOrLink {
     private final LinkLooker looker;
     private final LinkTending tending;
     private final LinkTroubles troubles;
+    private final NewDisk newDisk;
+    private final OldSilence oldSilence;
     private final boolean detached;
     private volatile @Nullable Sighting last;
 
@@ -69,8 +76,12 @@ public final class LinkWork implements ShardOrLink {
         this.name = orders.name() + "@" + ends.old().name() + "→" + ends.next().name();
         this.ends = ends;
         this.requireIndexesFollowed = requireIndexesFollowed;
-        mirror = new LinkMirror(ends, new PlainChunks(ends, orders.slicing().linksPerShard(), newSideOfLink));
+        PlainChunks plain = new PlainChunks(ends, orders.slicing().linksPerShard(), newSideOfLink);
+        mirror = new LinkMirror(ends, plain);
+        preload = new Preload(ends, plain, mirror);
         marks = new LinkMarks(ends);
+        newDisk = new NewDisk(ends.next());
+        oldSilence = new OldSilence(() -> ends.old().side().shard().ping());
         refreshes = new ViewRefreshes(ends);
         uncarriedRows = new UncarriedRows(ends);
         catchUp = new CatchUp(ends);
@@ -100,7 +111,7 @@ public final class LinkWork implements ShardOrLink {
 
     @Override
     public Sighting look(DatasetOrders orders) {
-        Sighting seen = looker.look(orders, isSuspended());
+        Sighting seen = oldSilence.during(() -> looker.look(orders, isSuspended()));
         last = seen;
         return seen;
     }
@@ -124,10 +135,12 @@ public final class LinkWork implements ShardOrLink {
     @Override
     public boolean isBehind(Sighting seen, DatasetOrders orders) {
         ShardOrders own = orders.shards().get(ends.link());
+        // A store that has come back without the move's structures gives no look, and only a step can mend that.
+        boolean awaitsPreload = seen.look().isPresent() && preload.isUnderWay(orders);
         return oldReturn.isDue(seen, orders)
                 || (own.suspension()
                         ? catchUp.isBehind(seen, own)
-                        : new LinkDuties(orders, ends.link(), seen).callsForSteps());
+                        : !awaitsPreload && new LinkDuties(orders, ends.link(), seen).callsForSteps());
     }
 
     @Override
@@ -138,7 +151,7 @@ public final class LinkWork implements ShardOrLink {
         if (orders.shards().get(ends.link()).suspension()) {
             catchUp.run(orders, attempt);
         } else {
-            new LinkSteps(ends, orders, attempt, requireIndexesFollowed, refreshes, uncarriedRows).run();
+            new LinkSteps(ends, orders, attempt, requireIndexesFollowed, refreshes, uncarriedRows, preload).run();
         }
     }
 
@@ -151,7 +164,9 @@ public final class LinkWork implements ShardOrLink {
         }
         // No write is acknowledged from one end's refit until the other's, so neither may have a table to scan by then.
         ends.both().forEach(end -> end.side().prepareRefit(orders, attempt));
-        ends.both().forEach(end -> end.side().refit(orders, attempt));
+        ends.courier()
+                .amendmentPause()
+                .during(() -> ends.both().forEach(end -> end.side().refit(orders, attempt)));
         for (End end : ends.both()) {
             for (int chunk = 0; chunk < Side.CHUNKS_AT_A_TURN; chunk++) {
                 if (!end.side().carryValues(orders)) {
@@ -184,6 +199,14 @@ public final class LinkWork implements ShardOrLink {
     }
 
     @Override
+    public @Nullable LinkMark markOfNewAlone(DatasetOrders orders, boolean oldWasSeen) {
+        boolean newServes = stage(orders) == MigrationOrders.Stage.MIRRORING
+                && orders.shards().get(ends.link()).routes().stream()
+                        .allMatch(route -> route.authority().equals(ends.next().layout()));
+        return newServes && (!oldWasSeen || oldSilence.lasts()) ? newDisk.lastMark() : null;
+    }
+
+    @Override
     public long lostCommits() {
         return ends.resolver().rolledForward();
     }
@@ -196,6 +219,16 @@ public final class LinkWork implements ShardOrLink {
     @Override
     public Mirror mirror() {
         return mirror;
+    }
+
+    @Override
+    public Optional<Preloading> preloading(DatasetOrders orders) {
+        return preload.isUnderWay(orders) ? Optional.of(preload) : Optional.empty();
+    }
+
+    @Override
+    public boolean isCatchingUp() {
+        return mirror.isCatchingUp();
     }
 
     /** Plain SQL runs on the old store. */

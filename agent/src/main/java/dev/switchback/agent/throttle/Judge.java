@@ -36,6 +36,7 @@ final class Judge {
     private final Writes before;
     private final Writes calm;
     private double lastPressure;
+    private double leastStreams;
     private SlowWriteBudget budget;
     private final AtomicLong workNanos = new AtomicLong();
     private long observedNanos = beganNanos;
@@ -53,7 +54,8 @@ final class Judge {
     }
 
     /** Other work causes other stalls: verification makes no WAL files. */
-    synchronized void beginOtherWork() {
+    synchronized void beginOtherWork(Pace.Work work) {
+        leastStreams = work.leastStreams();
         budget = new SlowWriteBudget(calm);
         beganNanos = System.nanoTime();
         budgetedNanos = beganNanos;
@@ -134,7 +136,8 @@ final class Judge {
                 new Governor.Sample(
                         Math.min(pressure, mostBelieved),
                         latest.riseOver(aim.restingMillis()),
-                        lags ? 0 : affordable,
+                        leastStreams,
+                        lags ? 0 : Math.max(affordable, leastStreams),
                         latest.percentileMillis(90),
                         swamped,
                         noisy && !baseline.mayBeAQueue(lately.percentileMillis(50), aim.targetMillis())));

@@ -21,6 +21,9 @@ public final class Sampler {
     private final WriteLatency latency;
     private final Permits permits;
     private boolean routedTrafficSeen;
+    private long countedNanos = System.nanoTime();
+    private int intervals;
+    private int probesLately;
 
     /** {@code probe} makes a small write and gives the age of plain SQL's writes under way, unless the store does not answer. */
     public Sampler(Supplier<Optional<Duration>> probe, WriteLatency latency, Permits permits) {
@@ -38,7 +41,17 @@ public final class Sampler {
             probes += probe();
         }
         Thread.sleep(Duration.ofNanos(Math.max(0, end - System.nanoTime())));
-        routedTrafficSeen = latency.between(began, System.nanoTime()).count() - probes >= WRITES_THAT_SPARE_THE_PROBE;
+        // Where the probe would come less often, fewer writes are as good.
+        probesLately += probes;
+        if (++intervals >= spacing()) {
+            long now = System.nanoTime();
+            routedTrafficSeen =
+                    latency.between(intervals == 1 ? began : countedNanos, now).count() - probesLately
+                            >= WRITES_THAT_SPARE_THE_PROBE;
+            countedNanos = now;
+            intervals = 0;
+            probesLately = 0;
+        }
         permits.observe(replicaLag.get());
     }
 
@@ -48,9 +61,13 @@ public final class Sampler {
         return Math.round(latency.between(now - SHOWN_NANOS, now).percentileMillis(99) * 100) / 100.0;
     }
 
+    private int spacing() {
+        return Math.max(1, latency.governor().shardsAtWork() / SHARDS_PROBED_AT_FULL_RATE);
+    }
+
     /** Returns how many writes it stood for. Those that were due while it waited would have waited too. */
     private int probe() throws InterruptedException {
-        long apart = PROBE_NANOS * Math.max(1, latency.governor().shardsAtWork() / SHARDS_PROBED_AT_FULL_RATE);
+        long apart = PROBE_NANOS * spacing();
         long began = System.nanoTime();
         Duration ofOthers = probe.get().orElse(null);
         if (ofOthers == null) {

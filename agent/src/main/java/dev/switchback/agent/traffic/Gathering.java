@@ -85,7 +85,7 @@ final class Gathering {
         }
         long longest = groupsInStore > 0 ? headStartNanos : Math.min(headStartNanos, USUAL.toNanos());
         if (tickNanos > 0) {
-            longest = awaited != null ? HANGING.toNanos() : tickNanos;
+            longest = awaited != null ? HANGING.toNanos() + tick.stretchNanos() : tickNanos;
         }
         return Math.max(0, lastBeganNanos + longest - nowNanos);
     }

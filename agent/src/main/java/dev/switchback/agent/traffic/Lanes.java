@@ -32,6 +32,15 @@ public final class Lanes {
     private static final int GROUP_REQUESTS = 128;
     private static final int GROUP_BYTES = 4 << 20;
 
+    /**
+     * Folded writes of a record come on top of a group's requests. Beside an old snapshot a hot record's call takes ever longer,
+     * however few writes it has, so the record keeps up only if a call takes all that have waited.
+     */
+    private static final int FOLDED_WRITES = 1_024;
+
+    /** By how much their replies may outweigh them: half of what a store allows a group. */
+    private static final int FOLDED_REPLY_BYTES = 512 << 10;
+
     /** Unless they are folded, writes to one record run one after another, which the rest of their group waits for. */
     private static final int WRITES_TO_ONE_RECORD = 4;
 
@@ -111,7 +120,8 @@ public final class Lanes {
 
     /** Whether a request that came now would soon share a call. */
     synchronized boolean isFlowing() {
-        return !goesSingly() && !gathering.hasStoodFor(LateReads.PATIENCE, System.nanoTime());
+        return !goesSingly()
+                && !gathering.hasStoodFor(LateReads.PATIENCE.plusNanos(tick.stretchNanos()), System.nanoTime());
     }
 
     private boolean goesAlone(Pending pending) {
@@ -157,7 +167,11 @@ public final class Lanes {
     private void drain() {
         for (List<Pending> group = take(); !group.isEmpty(); group = take()) {
             try {
+                long began = System.nanoTime();
                 run.accept(group);
+                if (group.stream().anyMatch(Pending::isWrite)) {
+                    tick.noteCall(System.nanoTime() - began);
+                }
             } catch (RuntimeException e) {
                 LOG.error("a group failed", e);
                 group.forEach(
@@ -225,7 +239,7 @@ public final class Lanes {
         boolean mayShare = sharedGroups.size() < mostSharedGroups || queue.size() >= GROUP_REQUESTS;
         boolean folded = folds.getAsBoolean();
         List<Pending> group =
-                choose(next -> mayShare || goesAlone(next), folded ? GROUP_REQUESTS : WRITES_TO_ONE_RECORD);
+                choose(next -> mayShare || goesAlone(next), folded ? FOLDED_WRITES : WRITES_TO_ONE_RECORD);
         if (folded || group.isEmpty() || goesAlone(group.getFirst()) || queue.size() <= BACKLOG) {
             return group;
         }
@@ -257,10 +271,19 @@ public final class Lanes {
         Map<List<String>, Integer> writes = new HashMap<>();
         Set<List<String>> awaited = new HashSet<>();
         int bytes = 0;
+        long replyBytes = 0;
+        int mostRequests = Math.max(GROUP_REQUESTS, writesToOneRecord);
         for (Iterator<Pending> waiting = queue.iterator();
-                waiting.hasNext() && group.size() < GROUP_REQUESTS && bytes < GROUP_BYTES; ) {
+                waiting.hasNext() && group.size() < mostRequests && bytes < GROUP_BYTES; ) {
             Pending next = waiting.next();
-            boolean free = wanted.test(next) && records.isFree(next);
+            boolean isFurtherWrite =
+                    next.isWrite() && writes.containsKey(next.keys().getFirst());
+            if (group.size() >= GROUP_REQUESTS && !isFurtherWrite) {
+                awaited.addAll(next.keys());
+                continue;
+            }
+            boolean free =
+                    wanted.test(next) && records.isFree(next) && (!isFurtherWrite || replyBytes < FOLDED_REPLY_BYTES);
             for (List<String> key : next.keys()) {
                 free &= !awaited.contains(key) && writes.getOrDefault(key, 0) < writesToOneRecord;
             }
@@ -271,6 +294,7 @@ public final class Lanes {
             }
             group.add(next);
             bytes += next.bytes();
+            replyBytes += isFurtherWrite ? Math.max(0, records.replyBytesOf(next) - next.bytes()) : 0;
             next.keys().forEach(key -> writes.merge(key, 1, Integer::sum));
             if (goesAlone(next)) {
                 break;

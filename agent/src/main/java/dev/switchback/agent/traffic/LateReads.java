@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Looks after an agent's reads that go along with writes. A write may wait for a lock or a standby, and its reads need not. So one
@@ -18,7 +19,7 @@ public final class LateReads {
 
     private record Watched(Pending read, Consumer<Pending> sendApart) {}
 
-    private final long patienceNanos;
+    private final LongSupplier patienceNanos;
     private final Deque<Watched> watched = new ArrayDeque<>();
     private boolean looking;
 
@@ -26,8 +27,12 @@ public final class LateReads {
         this(PATIENCE);
     }
 
+    public LateReads(Tick tick) {
+        patienceNanos = () -> PATIENCE.toNanos() + 2 * tick.stretchNanos();
+    }
+
     LateReads(Duration patience) {
-        patienceNanos = patience.toNanos();
+        patienceNanos = patience::toNanos;
     }
 
     synchronized void watch(Pending read, Consumer<Pending> sendApart) {
@@ -40,7 +45,7 @@ public final class LateReads {
 
     private void look() {
         do {
-            LockSupport.parkNanos(patienceNanos / 2);
+            LockSupport.parkNanos(patienceNanos.getAsLong() / 2);
             takeLate().forEach(late -> late.sendApart().accept(late.read()));
         } while (goesOn());
     }
@@ -49,7 +54,7 @@ public final class LateReads {
         watched.removeIf(each -> each.read().released().isDone());
         List<Watched> late = new ArrayList<>();
         long now = System.nanoTime();
-        while (!watched.isEmpty() && now - watched.getFirst().read().arrivedNanos() >= patienceNanos) {
+        while (!watched.isEmpty() && now - watched.getFirst().read().arrivedNanos() >= patienceNanos.getAsLong()) {
             late.add(watched.removeFirst());
         }
         return late;

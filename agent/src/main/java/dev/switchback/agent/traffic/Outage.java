@@ -17,6 +17,7 @@ public final class Outage {
     private final LongSupplier clockNanos;
     private @Nullable Long sinceNanos;
     private @Nullable String failure;
+    private @Nullable StoreException cause;
     private int refusals;
     private long firstRefusalNanos;
     private long lastRefusalNanos;
@@ -39,8 +40,7 @@ public final class Outage {
             noteAnswer();
             return result;
         } catch (StoreException e) {
-            // To give way to a lock is to wait for it, only in several tries.
-            note(e.about(receiver).getMessage(), e.kind() != StoreException.Kind.CONTENDED);
+            note(e.about(receiver).getMessage(), e);
             throw e;
         } finally {
             forgetUnlessFailed();
@@ -48,17 +48,23 @@ public final class Outage {
     }
 
     public void note(String why) {
-        note(why, true);
+        note(why, null);
     }
 
     public synchronized void end() {
         sinceNanos = null;
         failure = null;
+        cause = null;
         refusals = 0;
     }
 
     public synchronized boolean hasFailed() {
         return failure != null;
+    }
+
+    /** How the last call failed, if a store failed it. */
+    public synchronized Optional<StoreException> cause() {
+        return Optional.ofNullable(cause);
     }
 
     /** When the outage, or the call under way, began. */
@@ -94,10 +100,12 @@ public final class Outage {
         return lasting(failure == null ? patience : Duration.ZERO);
     }
 
-    private synchronized void note(String why, boolean refused) {
+    private synchronized void note(String why, @Nullable StoreException thrown) {
         begin();
         failure = why;
-        if (refused) {
+        cause = thrown;
+        // To give way to a lock is to wait for it, only in several tries.
+        if (thrown == null || thrown.kind() != StoreException.Kind.CONTENDED) {
             lastRefusalNanos = clockNanos.getAsLong();
             if (refusals++ == 0) {
                 firstRefusalNanos = lastRefusalNanos;

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -50,6 +51,13 @@ public record Pending(
 
     boolean isBatch() {
         return operations.size() > 1;
+    }
+
+    /** Empty unless it has had its reply, and that shows one record. */
+    Optional<String> recordInReply() {
+        return reply.getNow(null) instanceof DataReply.Served(var results) && results.size() == 1
+                ? Optional.ofNullable(results.getFirst().record())
+                : Optional.empty();
     }
 
     boolean expired() {

@@ -25,6 +25,9 @@ final class RecordLines {
 
     private static final long QUICK_WRITE_NANOS = 200_000;
 
+    /** Until a record has had a reply. */
+    private static final int PRESUMED_REPLY_BYTES = 4 << 10;
+
     private final Map<List<String>, Line> lines = new HashMap<>();
 
     /** When the youngest write arrived that is done with its records. */
@@ -37,6 +40,7 @@ final class RecordLines {
         int holdersAlone;
         long heldSinceNanos;
         long nanosPerWrite = QUICK_WRITE_NANOS;
+        int replyBytes = PRESUMED_REPLY_BYTES;
     }
 
     RecordLines(long nowNanos) {
@@ -51,6 +55,11 @@ final class RecordLines {
             }
         }
         return true;
+    }
+
+    /** For a write that waits: the size of its record, as a reply last showed it. */
+    int replyBytesOf(Pending write) {
+        return Objects.requireNonNull(lines.get(write.keys().getFirst())).replyBytes;
     }
 
     boolean hasRoomFor(Pending write) {
@@ -109,6 +118,7 @@ final class RecordLines {
         }
         change(write, line -> {
             line.holders--;
+            write.recordInReply().ifPresent(record -> line.replyBytes = record.length());
             if (line.holders == 0 && line.holdersAlone > 0) {
                 // It rises by steps, since one group that met a lock says nothing of the next.
                 line.nanosPerWrite = Math.clamp(

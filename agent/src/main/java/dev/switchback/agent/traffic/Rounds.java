@@ -72,6 +72,11 @@ public final class Rounds<T> {
                     .forEach(waiter -> waiter.done().complete(result));
         }
 
+        /** Whether someone waits for the tidying up too. */
+        public boolean hasThoroughMember() {
+            return members.stream().anyMatch(Waiter::thorough);
+        }
+
         /** The records that members have named as all that they wait for. */
         public List<List<String>> keys() {
             return members.stream().flatMap(waiter -> waiter.keys().stream()).toList();

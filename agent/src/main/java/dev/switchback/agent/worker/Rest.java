@@ -2,8 +2,10 @@ package dev.switchback.agent.worker;
 
 import dev.switchback.stores.api.Watch;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 
@@ -16,6 +18,10 @@ public final class Rest {
     private final LookPace pace;
     private Optional<Settled> settled = Optional.empty();
     private List<Watch> watches = List.of();
+    /** Those that have told of a change, or found work left, since they last began to watch. */
+    private final Set<Watch> uncovered = new HashSet<>();
+
+    private volatile boolean disturbed;
     private volatile boolean resting;
     private volatile boolean looking;
     private volatile long earliestNanos = System.nanoTime();
@@ -37,9 +43,10 @@ public final class Rest {
     void look(Supplier<Optional<Settled>> look, Supplier<List<Watch>> newWatches) {
         looking = true;
         try {
-            boolean changed = false;
             for (Watch watch : watches) {
-                changed |= watch.takeChange();
+                if (watch.takeChange()) {
+                    uncovered.add(watch);
+                }
             }
             long began = System.nanoTime();
             Optional<Settled> next = look.get();
@@ -50,10 +57,14 @@ public final class Rest {
                 end();
                 settled = next;
                 watches = next.isPresent() ? newWatches.get() : List.of();
+                uncovered.addAll(watches);
             }
-            if (changed || !resting) {
-                resting = !watches.isEmpty() && watches.stream().allMatch(watch -> watch.cover(this::changed));
+            if (disturbed) {
+                disturbed = false;
+                uncovered.addAll(watches);
             }
+            uncovered.removeIf(watch -> watch.cover(this::changed));
+            resting = !watches.isEmpty() && uncovered.isEmpty() && !disturbed;
         } catch (RuntimeException e) {
             end();
             throw e;
@@ -72,6 +83,7 @@ public final class Rest {
 
     /** Until the next look that leaves nothing to do. */
     void disturb() {
+        disturbed = true;
         resting = false;
     }
 
@@ -97,6 +109,7 @@ public final class Rest {
         resting = false;
         watches.forEach(Watch::close);
         watches = List.of();
+        uncovered.clear();
         settled = Optional.empty();
     }
 }

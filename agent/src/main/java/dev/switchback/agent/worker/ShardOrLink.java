@@ -88,6 +88,16 @@ public interface ShardOrLink extends Sessions {
 
     Mirror mirror();
 
+    /** Present while the orders' step waits for one. {@link #isBehind} is false meanwhile. */
+    default Optional<Preloading> preloading(DatasetOrders orders) {
+        return Optional.empty();
+    }
+
+    /** Whether the copy that has just been divided only brings a preload up to date. */
+    default boolean isCatchingUp() {
+        return false;
+    }
+
     Duration probe();
 
     /** Work that goes on beside the steps, a turn at a time. {@code waiting} takes what holds it up. */
@@ -107,6 +117,11 @@ public interface ShardOrLink extends Sessions {
 
     /** As {@link dev.switchback.protocol.orders.ShardReport#mark}. */
     default @Nullable LinkMark lastMark() {
+        return null;
+    }
+
+    /** As {@link dev.switchback.protocol.orders.ShardReport#markOfNewAlone}. {@code oldWasSeen} is by the last look that has ended. It does not block. */
+    default @Nullable LinkMark markOfNewAlone(DatasetOrders orders, boolean oldWasSeen) {
         return null;
     }
 }

@@ -57,7 +57,10 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
     private static final Duration FOR_A_STEP = Duration.ofMillis(1500);
 
     /** They share their looks at a server, and wait for each other there. */
-    private static final Duration FOR_A_LOOK_OF_MANY = Duration.ofSeconds(1);
+    private static final Duration FOR_A_LOOK_OF_MANY = Duration.ofSeconds(3);
+
+    /** The other links' steps come first, and then the clients who have waited for them. */
+    private static final int DOZE_PER_REST_AFTER_A_STEP = 12;
 
     /** As {@link WorkTarget#asked}. */
     public record Asked(Epoch epoch, long verifyRound) {}
@@ -208,7 +211,7 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
                     && seen.look().isPresent()
                     && !next.shards().get(index).suspension()
                     && shard.isBehind(seen, next)) {
-                loops.putOffLooks(FOR_A_STEP);
+                loops.putOffLooks(Collections.max(List.of(FOR_A_STEP, doze())));
             }
             orders = next;
             limitStreams();
@@ -216,6 +219,11 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
                 loops.ordersChanged();
             }
         }
+    }
+
+    private Duration doze() {
+        return Collections.min(
+                List.of(DOZE_FOR_A_LINK.multipliedBy(orders.shards().size()), LONGEST_DOZE));
     }
 
     private boolean hasManyLinks() {
@@ -267,7 +275,8 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
                 progress,
                 seen.oldBoot(),
                 seen.oldEpoch(),
-                shard.lastMark()));
+                shard.lastMark(),
+                shard.markOfNewAlone(orders, look.isPresent() || seen.oldBoot() != null)));
     }
 
     /** A rollback is done before the names are back, so this tells of them for as long as they are not. */
@@ -305,10 +314,7 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
             MirrorFacts mirrored = found.facts().mirror();
             worker.count(mirrored != null && mirrored.copied() ? found.verifiedRecords() : found.copiedRecords());
         });
-        Duration doze = hasManyLinks() && isAllWell(seen, current)
-                ? Collections.min(
-                        List.of(DOZE_FOR_A_LINK.multipliedBy(current.shards().size()), LONGEST_DOZE))
-                : Duration.ZERO;
+        Duration doze = hasManyLinks() && isAllWell(seen, current) ? doze() : Duration.ZERO;
         loops.dozeFor(doze);
         worker.looked(!look.map(Look::facts).equals(before));
         return look.filter(found -> !shard.isBehind(seen, current) && leavesNothingToDo(found, current))
@@ -322,7 +328,9 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
 
     private boolean isAllWell(Sighting seen, DatasetOrders current) {
         return seen.look()
-                        .filter(look -> look.facts().admitted() && isMirroring(look.facts()) && !look.outdated())
+                        .filter(look -> look.facts().admitted() && !look.outdated())
+                        .filter(look -> isMirroring(look.facts())
+                                || shard.preloading(current).isPresent())
                         .map(look -> look.facts().mirror())
                         .filter(mirrored -> mirrored.faults().isEmpty())
                         .isPresent()
@@ -378,10 +386,11 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
                 worker.patiently(applying, wanted, attempt -> {
                     shard.apply(current, attempt);
                     noteIfMirroringBegan(seen, current.migration());
+                    shard.preloading(current).ifPresent(_ -> loops.looked());
                 });
             } finally {
                 adopting = false;
-                loops.putOffLooks(Duration.ZERO);
+                loops.putOffLooks(hasManyLinks() ? doze().dividedBy(DOZE_PER_REST_AFTER_A_STEP) : Duration.ZERO);
             }
             awaitFreshLook();
         }
@@ -423,7 +432,11 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
             }
             return;
         }
-        if (look == null || facts == null || !isWanted(facts.layout()) || !isMirroring(look.facts())) {
+        if (look == null || facts == null || !isWanted(facts.layout())) {
+            return;
+        }
+        if (!isMirroring(look.facts())) {
+            preload(current, facts.layout());
             return;
         }
         BooleanSupplier wanted =
@@ -431,7 +444,8 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
         if (!facts.copied()) {
             mirror.divide();
             worker.patiently(filling, wanted, attempt -> mirror.beginRound(current, attempt));
-            Pace.Work work = look.facts().move() == null ? Pace.Work.COPY : Pace.Work.COPY_BETWEEN_STORES;
+            Pace.Work betweenStores = shard.isCatchingUp() ? Pace.Work.CATCH_UP : Pace.Work.COPY_BETWEEN_STORES;
+            Pace.Work work = look.facts().move() == null ? Pace.Work.COPY : betweenStores;
             // Verification follows the copy, while the pages are in memory and the copy waits for the log's disk.
             IntUnaryOperator follower = size -> leavesVerificationForTheBuild(migration) ? 0 : mirror.verify(size);
             streams.run(name(), work, filling.following(mirror::copy), follower, wanted);
@@ -454,6 +468,26 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
             return;
         }
         awaitFreshLook();
+    }
+
+    private void preload(DatasetOrders current, LayoutId layout) throws InterruptedException {
+        Preloading preloading = shard.preloading(current).orElse(null);
+        if (preloading == null) {
+            return;
+        }
+        Asked asked = asked();
+        BooleanSupplier wanted = () -> isWanted(layout)
+                && asked().equals(asked)
+                && shard.preloading(orders).isPresent();
+        worker.patiently(filling, wanted, attempt -> preloading.begin(current, attempt));
+        streams.run(name(), Pace.Work.PRELOAD, filling.following(preloading::load), wanted);
+        if (wanted.getAsBoolean() && preloading.endIfDone()) {
+            // The step goes on, and the indexes are built beside the rest of the copy.
+            justAttached.set(true);
+            loops.looked();
+        } else {
+            awaitFreshLook();
+        }
     }
 
     /** With no verification, whose round needs what that look reads. */

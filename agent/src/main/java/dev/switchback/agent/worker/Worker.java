@@ -27,6 +27,7 @@ public final class Worker implements AutoCloseable {
     private final Sampler sampler;
     private final Streams streams;
     private final Rate rate = new Rate();
+    private final AverageRate average = new AverageRate(System::nanoTime);
 
     /** It asks nothing of the target before {@link #start}. */
     public Worker(String name, WorkTarget target, WriteLatency latency, Signal news) {
@@ -56,7 +57,7 @@ public final class Worker implements AutoCloseable {
 
     /** Stands in for the looks while they rest. To be called a few times a second. It does not wait. */
     public void tick() {
-        if (loops.needsWaking() && target.callsForLook()) {
+        if (loops.needsWaking() && loops.mayLookAgain() && target.callsForLook()) {
             loops.lookNow();
         }
     }
@@ -84,6 +85,7 @@ public final class Worker implements AutoCloseable {
     /** Takes the records that the work has passed so far, whose growth is reported as its speed. */
     public void count(long records) {
         rate.observe(records);
+        average.observe(records, streams.working());
     }
 
     /** The target's counts, with how fast the work goes and what slows it. */
@@ -95,7 +97,10 @@ public final class Worker implements AutoCloseable {
                 streams.working() ? rate.perSecond() : 0,
                 sampler.p99Millis(),
                 permits.slowed().orElse(null),
-                waiting);
+                waiting,
+                null,
+                0,
+                streams.working() ? average.perSecond() : 0);
     }
 
     /** Runs a step that needs a lock, for the loop whose trouble is given. */

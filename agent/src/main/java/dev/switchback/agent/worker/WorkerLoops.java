@@ -25,12 +25,14 @@ public final class WorkerLoops implements AutoCloseable {
     private final Signal lookNow = new Signal();
     private final Signal looked = new Signal();
     private final Rest rest;
+    private final LookBudget budget;
     private final AtomicBoolean askedForLook = new AtomicBoolean();
     private final Trouble looking;
     private final List<Trouble> troubles = new CopyOnWriteArrayList<>();
     private volatile long putOffUntilNanos = System.nanoTime();
     private volatile boolean isLookOwed;
     private volatile Duration doze = Duration.ZERO;
+    private volatile Duration leastRest = Duration.ZERO;
 
     /** A trouble counts for as long as {@code orders} gives what it gave when that arose. */
     public WorkerLoops(String name, Supplier<Object> orders) {
@@ -39,6 +41,7 @@ public final class WorkerLoops implements AutoCloseable {
 
     WorkerLoops(String name, Supplier<Object> orders, LookBudget budget) {
         this.rest = new Rest(lookNow::raise, budget);
+        this.budget = budget;
         this.name = name;
         this.orders = orders;
         this.looking = new Trouble(name);
@@ -91,7 +94,8 @@ public final class WorkerLoops implements AutoCloseable {
         if (isLookOwed) {
             return putOffFor();
         }
-        return blind().isPresent() ? AgentReport.INTERVAL : Collections.max(List.of(rest.pause(), doze));
+        leastRest = budget.leastRest();
+        return blind().isPresent() ? AgentReport.INTERVAL : Collections.max(List.of(rest.pause(), doze, leastRest));
     }
 
     private Duration putOffFor() {
@@ -118,13 +122,18 @@ public final class WorkerLoops implements AutoCloseable {
     }
 
     /** From each look until the next that nobody asks for, at least. */
-    void dozeFor(Duration time) {
+    public void dozeFor(Duration time) {
         doze = time;
+    }
+
+    /** Whether the pace allows another look. Calls that fail for want of processors must not bring more looks than that. */
+    boolean mayLookAgain() {
+        return !rest.isSpacedOut();
     }
 
     /** Whether the next look comes late unless somebody calls for it. */
     boolean needsWaking() {
-        return isResting() || doze.isPositive();
+        return isResting() || doze.isPositive() || leastRest.isPositive();
     }
 
     public boolean isResting() {

@@ -24,7 +24,8 @@ class RefreshPaceTest {
 
     @Test
     void manyShardsAreAskedLessOften() {
-        assertThat(restMillisAfter(64, 2, 2, 2)).isEqualTo(64);
+        assertThat(restMillisAfter(16, 2, 2, 2)).isEqualTo(16);
+        assertThat(restMillisAfter(64, 2, 2, 2)).isEqualTo(160);
     }
 
     private static long restMillisAfter(int shards, long... refreshesMillis) {

@@ -64,6 +64,16 @@ class SharedBulksTest {
         assertThat(shared.write(1, documents("a"))).isEmpty();
     }
 
+    @Test
+    void onlyABulkOfSeveralCouriersMakesTheNextGather() {
+        assertThat(Stream.of(1, 2, 3, 64)
+                        .map(shares -> SharedBulks.gatheringAfter(shares, Duration.ofMillis(3)))
+                        .map(Duration::toMillis))
+                .containsExactly(0L, 0L, 9L, 12L);
+        assertThat(SharedBulks.gatheringAfter(3, Duration.ofMillis(40))).hasMillis(40);
+        assertThat(SharedBulks.gatheringAfter(3, Duration.ofSeconds(9))).hasMillis(100);
+    }
+
     private void holdTwo() {
         for (int held = 0; held < 2; held++) {
             var _ = waiting(1, "held");

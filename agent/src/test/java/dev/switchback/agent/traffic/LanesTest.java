@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.Version;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.Operation;
+import dev.switchback.protocol.data.RecordResult;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -67,6 +69,32 @@ class LanesTest {
         write("e");
         runLanes();
         assertThat(groups).containsExactly("a b e", "c+d");
+    }
+
+    @Test
+    void foldedWritesAllGoInOneGroupWhileTheirRepliesAreSmall() {
+        assertThat(sizesOfFoldedGroups(100)).containsExactly(1, 600);
+    }
+
+    @Test
+    void theyGoInSeveralWhereTheirRepliesWouldBeTooLargeTogether() {
+        assertThat(sizesOfFoldedGroups(16 << 10)).hasSizeGreaterThan(10).allMatch(size -> size * (16 << 10) < 1 << 20);
+    }
+
+    private List<Integer> sizesOfFoldedGroups(int recordBytes) {
+        List<Integer> sizes = new ArrayList<>();
+        DataReply reply = new DataReply.Served(List.of(
+                new RecordResult(RecordResult.Outcome.UPDATED, null, Version.parse("1.1"), "x".repeat(recordBytes))));
+        lanes = new Lanes(() -> 2, () -> true, 2, Duration.ZERO, Tick.NONE, opened::add, group -> {
+            for (int more = sizes.isEmpty() ? 600 : 0; more > 0; more--) {
+                write("hot");
+            }
+            sizes.add(group.size());
+            group.forEach(pending -> pending.answer(reply));
+        });
+        write("hot");
+        runLanes();
+        return sizes;
     }
 
     @Test

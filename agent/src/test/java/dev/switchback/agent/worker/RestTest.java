@@ -51,6 +51,22 @@ class RestTest {
         assertThat(rest.isResting()).isFalse();
     }
 
+    @Test
+    void onlyAWatchThatHasToldOfAChangeBeginsAgain() {
+        watches.addAll(List.of(new FakeWatch(), new FakeWatch()));
+        Runnable look =
+                () -> rest.look(() -> Optional.of(new Rest.Settled("the same", BACKSTOP)), () -> List.copyOf(watches));
+        look.run();
+        watches.getFirst().changed = true;
+        look.run();
+        assertThat(watches).extracting(watch -> watch.covers).containsExactly(2, 1);
+
+        rest.disturb();
+        look.run();
+        assertThat(watches).extracting(watch -> watch.covers).containsExactly(3, 2);
+        assertThat(rest.isResting()).isTrue();
+    }
+
     private void find(String found) {
         rest.look(() -> Optional.of(new Rest.Settled(found, BACKSTOP)), () -> {
             watches.add(new FakeWatch());
@@ -61,9 +77,12 @@ class RestTest {
     private final class FakeWatch implements Watch {
         boolean closed;
         boolean silent;
+        boolean changed;
+        int covers;
 
         @Override
-        public boolean cover(Runnable changed) {
+        public boolean cover(Runnable onChange) {
+            covers++;
             return !workLeft;
         }
 
@@ -72,7 +91,7 @@ class RestTest {
             if (silent) {
                 throw new StoreException(StoreException.Kind.LOST, "outcome_unknown", "no reply", null);
             }
-            return false;
+            return changed;
         }
 
         @Override

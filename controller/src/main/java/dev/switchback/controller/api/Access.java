@@ -93,8 +93,11 @@ public final class Access implements Handler<RoutingContext> {
 
     static void requireFor(RoutingContext context, Command command) {
         switch (command) {
-            case Command.AddToken _, Command.RotateToken _, Command.RevokeToken _, Command.RevokeCertificate _ ->
-                requireOwner(context);
+            case Command.AddToken _,
+                    Command.RotateToken _,
+                    Command.ConfirmToken _,
+                    Command.RevokeToken _,
+                    Command.RevokeCertificate _ -> requireOwner(context);
             case Command.Approve _, Command.LiftFreeze _ -> require(context, Role.APPROVER);
             default -> require(context, Role.OPERATOR);
         }

@@ -15,12 +15,18 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 
 /** Asks the routers on the roll for their SQL sessions. One that is silent, or of an earlier release, counts as having none. */
 public final class SqlSessionSurvey {
     private static final Duration ANSWER_WAIT = Duration.ofMillis(500);
     private static final Duration LOGINS_WAIT = Duration.ofSeconds(5);
+
+    /** A session waits as long for its turn in the store. */
+    private static final Duration WARMING_WAIT = Duration.ofSeconds(12);
+
+    private static final Duration BETWEEN_QUESTIONS = Duration.ofMillis(100);
     private static final Duration KEPT_FOR = Duration.ofSeconds(5);
 
     private final NodeConfig config;
@@ -76,14 +82,25 @@ public final class SqlSessionSurvey {
         return answers.stream().map(CompletableFuture::join).toList();
     }
 
+    /** A session that is cold at the cutover keeps its client waiting, and the new store's other sessions too. */
+    private static void outwaitWarming(ApiClient router, String dataset, PortSessions first) {
+        long deadlineNanos = System.nanoTime() + WARMING_WAIT.toNanos();
+        for (PortSessions now = first; now.warming() && deadlineNanos - System.nanoTime() > 0; ) {
+            LockSupport.parkNanos(BETWEEN_QUESTIONS.toNanos());
+            now = router.get(PortSessions.path(dataset, false), PortSessions.class, ANSWER_WAIT);
+        }
+    }
+
     /** Logins are a second question, so that a router which hangs costs only the first one's wait. */
     private static PortSessions ask(ApiClient router, String dataset, boolean withLogins) {
         PortSessions open = new PortSessions(List.of(), true);
         try {
             open = router.get(PortSessions.path(dataset, false), PortSessions.class, ANSWER_WAIT);
-            return withLogins && !open.groups().isEmpty()
-                    ? router.get(PortSessions.path(dataset, true), PortSessions.class, LOGINS_WAIT)
-                    : open;
+            if (withLogins && !open.groups().isEmpty()) {
+                open = router.get(PortSessions.path(dataset, true), PortSessions.class, LOGINS_WAIT);
+                outwaitWarming(router, dataset, open);
+            }
+            return open;
         } catch (ProblemException _) {
             return open;
         }

@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -46,6 +47,9 @@ public final class Inbox implements Progress {
     /** For a machine so slow that two looks never fit. The client may have to send its command again. */
     private static final Duration LAST_LOOK_WAIT = Duration.ofSeconds(4);
 
+    private static final int FEW_LINKS = 16;
+    private static final Duration FRESH_FOR_A_LINK = Duration.ofMillis(150);
+
     private final LongSupplier clockNanos;
     private final IndexInbox indexes;
     private final TrialDesk trials;
@@ -61,6 +65,9 @@ public final class Inbox implements Progress {
     /** How many looks each shard of a recovering dataset must have had before one counts. */
     private final Map<Key, Long> doubted = new HashMap<>();
 
+    /** Since when each link's reports have told of its new server alone. */
+    private final Map<Key, Long> newAloneSinceNanos = new HashMap<>();
+
     private record Key(String dataset, int shard) {}
 
     /** Counts the looks at one shard's part of a dataset or of an index. */
@@ -73,6 +80,7 @@ public final class Inbox implements Progress {
      * @param sinceNanos since when unbroken reports have been in the same plight as that one
      * @param look the latest report in which the store answered
      * @param looks how many different looks there have been
+     * @param newLookNanos when the last of those came
      */
     private record Slot(
             ShardReport last,
@@ -80,7 +88,8 @@ public final class Inbox implements Progress {
             long sinceNanos,
             @Nullable ShardReport look,
             long lookNanos,
-            long looks) {}
+            long looks,
+            long newLookNanos) {}
 
     public Inbox(LongSupplier clockNanos) {
         this.clockNanos = clockNanos;
@@ -109,19 +118,33 @@ public final class Inbox implements Progress {
         boolean news = indexes.take(report.indexes());
         for (ShardReport shard : report.shards()) {
             Key key = new Key(shard.dataset(), shard.shard());
-            Slot slot = slots.getOrDefault(key, new Slot(shard, now, now, null, now, 0));
+            Slot slot = slots.getOrDefault(key, new Slot(shard, now, now, null, now, 0, now));
+            if (shard.markOfNewAlone() == null) {
+                newAloneSinceNanos.remove(key);
+            } else {
+                newAloneSinceNanos.putIfAbsent(key, now);
+            }
             boolean unchanged = isRecent(slot.heardNanos()) && isSamePlight(slot.last(), shard);
             long since = unchanged ? slot.sinceNanos() : now;
             news |= !unchanged || !Objects.equals(slot.last().oldBoot(), shard.oldBoot());
             ShardReport held = slot.look();
             if (shard.facts() == null && !shard.released()) {
-                slots.put(key, new Slot(shard, now, since, held, slot.lookNanos(), slot.looks()));
+                slots.put(key, new Slot(shard, now, since, held, slot.lookNanos(), slot.looks(), slot.newLookNanos()));
             } else if (held == null || !isLate(shard, held, isRecent(slot.lookNanos()))) {
                 news |= held == null
                         || !Objects.equals(held.facts(), shard.facts())
                         || !held.ordersEpoch().equals(shard.ordersEpoch());
                 boolean repeat = held != null && !shard.released() && held.look() == shard.look();
-                slots.put(key, new Slot(shard, now, since, shard, now, slot.looks() + (repeat ? 0 : 1)));
+                slots.put(
+                        key,
+                        new Slot(
+                                shard,
+                                now,
+                                since,
+                                shard,
+                                now,
+                                slot.looks() + (repeat ? 0 : 1),
+                                repeat ? slot.newLookNanos() : now));
             } else {
                 late.add(Wanted.of(shard));
             }
@@ -207,12 +230,14 @@ public final class Inbox implements Progress {
     /** Waits for fresh looks at the dataset, and gives the input to decide. */
     public synchronized Input afterLooks(Dataset dataset, Input input) throws InterruptedException {
         boolean mirroring = dataset.isIn(MigrationOrders.Stage.MIRRORING);
-        Input looked = afterLooks(gaugesOf(dataset.name(), dataset.shards().size()), mirroring, input);
+        List<Gauge> gauges = gaugesOf(dataset.name(), dataset.shards().size());
+        Input looked = afterLooks(
+                input instanceof Input.Read && dataset.moving() ? dueForAStatus(gauges) : gauges, mirroring, input);
         if (input instanceof Input.Operate operate
                 && Detaches.needsOldServers(dataset, operate.request().command())) {
             List<Integer> away = IntStream.range(0, dataset.shards().size())
                     .filter(link -> of(dataset.name(), link)
-                            .filter(Inbox::isOldServerAway)
+                            .filter(Heard::isOldServerAway)
                             .isPresent())
                     .boxed()
                     .toList();
@@ -221,8 +246,16 @@ public final class Inbox implements Progress {
         return looked;
     }
 
-    private static boolean isOldServerAway(Heard heard) {
-        return heard.recent() && heard.reach() == Reach.NONE && heard.figures().waitsFor("store_unreachable");
+    /** One agent looks at all the links of a server, and a status that is polled would have it do nothing else. Gates ask for all. */
+    synchronized List<Gauge> dueForAStatus(List<Gauge> links) {
+        long freshNanos = links.size() > FEW_LINKS ? FRESH_FOR_A_LINK.toNanos() * links.size() : 0;
+        return links.stream()
+                .filter(link -> {
+                    Slot slot =
+                            slots.get(new Key(link.place().name(), link.place().shard()));
+                    return slot == null || nanos() - slot.newLookNanos() >= freshNanos;
+                })
+                .toList();
     }
 
     /** The same for an index. Only a look at its dataset shows that a shard has been restored. */
@@ -258,6 +291,14 @@ public final class Inbox implements Progress {
                 }
                 TimeUnit.NANOSECONDS.timedWait(this, deadline - nanos());
             }
+        }
+    }
+
+    /** Gives the next reports time to make it so. */
+    synchronized void awaitUpToALook(BooleanSupplier condition) throws InterruptedException {
+        long deadline = nanos() + LOOK_WAIT.toNanos();
+        while (!condition.getAsBoolean() && deadline - nanos() > 0) {
+            TimeUnit.NANOSECONDS.timedWait(this, deadline - nanos());
         }
     }
 
@@ -317,17 +358,21 @@ public final class Inbox implements Progress {
         slots.entrySet()
                 .removeIf(entry -> !datasets.contains(entry.getKey().dataset())
                         && !isRecent(entry.getValue().heardNanos()));
+        newAloneSinceNanos.keySet().retainAll(slots.keySet());
     }
 
     @Override
     public synchronized Optional<Heard> of(String dataset, int shard) {
-        return Optional.ofNullable(slots.get(new Key(dataset, shard)))
+        Key key = new Key(dataset, shard);
+        return Optional.ofNullable(slots.get(key))
                 .map(slot -> new Heard(
                         slot.last().ordersEpoch(),
                         slot.last().progress(),
                         isRecent(slot.heardNanos()),
                         Reach.of(slot.last()),
-                        Duration.ofNanos(slot.heardNanos() - slot.sinceNanos())));
+                        Duration.ofNanos(slot.heardNanos() - slot.sinceNanos()),
+                        slot.last().markOfNewAlone(),
+                        Duration.ofNanos(slot.heardNanos() - newAloneSinceNanos.getOrDefault(key, slot.heardNanos()))));
     }
 
     @Override

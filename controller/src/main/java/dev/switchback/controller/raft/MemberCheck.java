@@ -1,5 +1,6 @@
 package dev.switchback.controller.raft;
 
+import dev.switchback.node.NodeTls;
 import java.security.MessageDigest;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
@@ -9,6 +10,7 @@ import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
+import org.apache.ratis.thirdparty.io.grpc.Grpc;
 import org.apache.ratis.thirdparty.io.grpc.Metadata;
 import org.apache.ratis.thirdparty.io.grpc.ServerCall;
 import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
@@ -28,7 +30,10 @@ final class MemberCheck implements ServerInterceptor {
     private final String id;
     private final byte[] group;
 
-    MemberCheck(String id, RaftGroupId group) {
+    private final @Nullable NodeTls tls;
+
+    MemberCheck(String id, RaftGroupId group, @Nullable NodeTls tls) {
+        this.tls = tls;
         this.id = id;
         this.group = group.toByteString().toByteArray();
     }
@@ -36,6 +41,10 @@ final class MemberCheck implements ServerInterceptor {
     @Override
     public <Q, R> ServerCall.Listener<Q> interceptCall(
             ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+        if (!isKnown(call)) {
+            call.close(Status.UNAUTHENTICATED.withDescription("the certificate has been revoked"), new Metadata());
+            return new ServerCall.Listener<>() {};
+        }
         if (!RaftServerProtocolServiceGrpc.SERVICE_NAME.equals(
                 call.getMethodDescriptor().getServiceName())) {
             call.close(
@@ -50,7 +59,7 @@ final class MemberCheck implements ServerInterceptor {
                 if (refused) {
                     return;
                 }
-                if (isForUs(envelopeOf(message))) {
+                if (isKnown(call) && isForUs(envelopeOf(message))) {
                     super.onMessage(message);
                 } else {
                     refused = true;
@@ -66,6 +75,10 @@ final class MemberCheck implements ServerInterceptor {
                 }
             }
         };
+    }
+
+    private boolean isKnown(ServerCall<?, ?> call) {
+        return tls == null || tls.knows(call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION));
     }
 
     private boolean isForUs(@Nullable RaftRpcRequestProto envelope) {

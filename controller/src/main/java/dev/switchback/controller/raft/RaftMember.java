@@ -87,7 +87,7 @@ public final class RaftMember implements AutoCloseable {
         RaftGroupId group = RaftGroupId.valueOf(generation.group());
         Parameters parameters = new Parameters();
         GrpcConfigKeys.Server.setServicesCustomizer(
-                parameters, (grpc, _) -> grpc.intercept(new MemberCheck(id, group)));
+                parameters, (grpc, _) -> grpc.intercept(new MemberCheck(id, group, tls)));
         if (tls != null) {
             GrpcConfigKeys.TLS.setConf(
                     parameters, new GrpcTlsConfig(tls.keyManager(), tls.trustManager(), /* mTlsEnabled= */ true));

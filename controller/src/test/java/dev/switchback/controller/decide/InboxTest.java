@@ -74,6 +74,17 @@ class InboxTest {
     }
 
     @Test
+    void aStatusOfManyLinksMakesDoWithRecentLooksButNotWithRepeatsOfAnOldOne() {
+        take("boot", 1, 1);
+        assertThat(inbox.dueForAStatus(inbox.gaugesOf("people", 16))).hasSize(16);
+        assertThat(inbox.dueForAStatus(inbox.gaugesOf("people", 64))).hasSize(63);
+
+        nanos.addAndGet(Duration.ofSeconds(10).toNanos());
+        take("boot", 1, 1);
+        assertThat(inbox.dueForAStatus(inbox.gaugesOf("people", 64))).hasSize(64);
+    }
+
+    @Test
     void aNewBootMayStartItsLooksAgain() {
         take("boot", 9, 1);
 

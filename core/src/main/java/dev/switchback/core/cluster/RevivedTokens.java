@@ -21,8 +21,8 @@ import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 
 /**
- * A recovery can lose a revocation or a rotation, so it leaves every token unconfirmed. A router that has kept running, or kept its
- * folder, knows what had become of each.
+ * A recovery can lose a revocation or a rotation, so it leaves every token unconfirmed. A router that has kept running knows what had
+ * become of each. One that has only kept its folder knows of some that have ended.
  */
 public final class RevivedTokens {
     private static final Set<String> GIVING_A_SECRET = Set.of("add_token", "rotate_token");
@@ -59,8 +59,11 @@ public final class RevivedTokens {
             boolean confirms = state.policy().unconfirmed().containsKey(token.name())
                     && seenAt != null
                     && !seenAt.isBefore(state.audit().lastAt(token.name(), CHANGES));
-            if (confirms || Recoveries.isOutdatedBy(held.past(), state, token.name(), GIVING_A_SECRET)) {
-                keepOnly(draft, token, secretsLeft(token, held), Objects.requireNonNull(seenAt));
+            List<Token.Secret> left = secretsLeft(token, held);
+            boolean wouldVouch = !left.isEmpty() && state.policy().unconfirmed().containsKey(token.name());
+            if ((confirms || Recoveries.isOutdatedBy(held.past(), state, token.name(), GIVING_A_SECRET))
+                    && !(wouldVouch && held.recalled().contains(token.name()))) {
+                keepOnly(draft, token, left, Objects.requireNonNull(seenAt));
             }
         }
         for (String key : held.revokedKeys()) {

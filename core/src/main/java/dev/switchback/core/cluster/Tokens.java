@@ -124,6 +124,19 @@ public final class Tokens {
                 Epoch.NONE);
     }
 
+    public static Outcome confirm(Draft draft, String name) {
+        Policy policy = draft.state().policy();
+        Token token = policy.unconfirmed().get(name);
+        if (token != null) {
+            put(draft, token);
+            return Outcome.changed("token " + name + " works again, with the secrets that the backup has", Epoch.NONE);
+        }
+        if (!policy.tokens().containsKey(name)) {
+            throw Checks.unknown("token", name);
+        }
+        return Outcome.alreadySo("token " + name + " works", Epoch.NONE);
+    }
+
     /** A mistyped name is an error, because its owner would otherwise believe that the token is dead. */
     public static Outcome revoke(Draft draft, String name) {
         Policy policy = draft.state().policy();

@@ -120,7 +120,8 @@ public final class Views {
     public static IndexOrders orders(State state, Index index) {
         // A layout on its way out is still written, and no longer copied or verified.
         Stream<IndexOrders.Attached> stillWritten = index.leavingAt(Leaving.Step.ATTACHED).stream()
-                .map(leaving -> new IndexOrders.Attached(leaving.layout(), true, Throttle.DEFAULT, 1, false));
+                .map(leaving -> new IndexOrders.Attached(
+                        leaving.layout(), true, Throttle.DEFAULT, 1, false, !leaving.awaited()));
         Map<Boolean, List<IndexLayout>> removable = index.leavingAt(Leaving.Step.REMOVABLE).stream()
                 .collect(
                         Collectors.groupingBy(Leaving::kept, Collectors.mapping(Leaving::layout, Collectors.toList())));

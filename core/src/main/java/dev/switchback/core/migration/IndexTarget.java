@@ -5,6 +5,7 @@ import dev.switchback.core.decision.Outcome;
 import dev.switchback.core.gates.Subject;
 import dev.switchback.core.query.Checks;
 import dev.switchback.core.state.Index;
+import dev.switchback.core.state.Migration;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.orders.MigrationOrders;
@@ -52,13 +53,13 @@ record IndexTarget(Draft draft, String name) implements Target {
     }
 
     @Override
-    public Outcome approve(String message) {
+    public Outcome approve(Migration.Approval approval, String message) {
         Index index = IndexVerbs.running(draft.state(), name);
-        return IndexVerbs.set(draft, index.withMigration(index.running().withApproval()), message);
+        return IndexVerbs.set(draft, index.withMigration(index.running().withApproval(approval)), message);
     }
 
     @Override
-    public Outcome contract(String message) {
+    public Outcome contract(List<Integer> givenUp, String message) {
         return Rebuilds.contract(draft, IndexVerbs.running(draft.state(), name), message);
     }
 

@@ -227,14 +227,18 @@ public final class Moves {
                         migration.orders().throttle(),
                         null),
                 kept));
-        Leftovers leftovers = migration.detach() != null && migration.detach().then() == Migration.Detach.Then.ABANDON
+        boolean nothingToClear =
+                (migration.detach() != null && migration.detach().then() == Migration.Detach.Then.ABANDON)
+                        || move.givenUp().size() == dataset.store().shards().size();
+        Leftovers leftovers = nothingToClear
                 ? null
                 : new Leftovers(
                         contracted ? dataset.store() : move.store(),
                         move.design(),
                         migration.layoutId(),
                         contracted,
-                        aloneAt(dataset));
+                        aloneAt(dataset),
+                        move.givenUp());
         draft.emit(new Event.EndingSet(
                 dataset.name(),
                 new Ending(

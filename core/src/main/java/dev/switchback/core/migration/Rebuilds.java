@@ -12,12 +12,14 @@ import dev.switchback.core.state.Index;
 import dev.switchback.core.state.IndexMigration;
 import dev.switchback.core.state.Leaving;
 import dev.switchback.core.state.State;
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexOrders;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
@@ -89,6 +91,9 @@ public final class Rebuilds {
         String lost = lostByRollback(draft.state(), index).map("; "::concat).orElse("");
         if (switching || (!index.switched() && !index.running().detached())) {
             refuseIfOldIsSuspended(index, own, command);
+        }
+        if (switching && !command.detach()) {
+            Gates.require(leftBehind(draft.state(), index));
         }
         if (switching) {
             Epoch epoch = IndexSteps.switchTo(draft, index, own.layout().id());
@@ -194,6 +199,16 @@ public final class Rebuilds {
                 index.running().name() + " adds the first layout of index " + index.name()
                         + ", which serves by itself once it is verified",
                 next);
+    }
+
+    /** What searches have only from the new layout, by a change that its plan did not make. */
+    public static List<Blocker> leftBehind(State state, Index index) {
+        Subject old = Subject.of(
+                state, index, Objects.requireNonNull(index.own()).layout().id());
+        return old.mirrors()
+                .flatMap(mirror -> mirror.cutoverBlockers().stream())
+                .distinct()
+                .toList();
     }
 
     /** Names the records that the old layout cannot hold. They stop no rollback, since PostgreSQL has them whole. */

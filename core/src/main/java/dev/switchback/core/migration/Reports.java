@@ -140,6 +140,8 @@ public final class Reports {
                             .filter(needy)
                             .allMatch(link -> link.intent().epoch().value()
                                     == dataset.running().layoutId().value());
+            boolean goingAlone =
+                    dataset.shards().stream().filter(needy).allMatch(link -> Links.isGivenUp(dataset, link));
             Epoch epoch = draft.raise(
                     dataset.name(),
                     needy,
@@ -151,7 +153,8 @@ public final class Reports {
                     attaching ? "attach" : "readmit",
                     dataset.name(),
                     epoch,
-                    ShardBlockers.names(names) + (attaching ? " built" : " restarted"));
+                    ShardBlockers.names(names)
+                            + (attaching ? " built" : goingAlone ? " may go on alone" : " restarted"));
             IndexSteps.afterReadmit(draft, dataset, epoch);
         }
     }

@@ -53,14 +53,14 @@ record TableTarget(Draft draft, String name) implements Target {
     }
 
     @Override
-    public Outcome approve(String message) {
-        return set(dataset().running().withApproval(), message);
+    public Outcome approve(Migration.Approval approval, String message) {
+        return set(dataset().running().withApproval(approval), message);
     }
 
     @Override
-    public Outcome contract(String message) {
+    public Outcome contract(List<Integer> givenUp, String message) {
         Dataset dataset = dataset();
-        draft.emit(new Event.MigrationSet(dataset.running().withStage(MigrationOrders.Stage.CONTRACTING)));
+        draft.emit(new Event.MigrationSet(dataset.running().contracting(givenUp)));
         Epoch epoch = draft.raiseAll(dataset.name());
         IndexSteps.afterContract(draft, dataset.name(), epoch);
         return Outcome.changed(message, epoch);

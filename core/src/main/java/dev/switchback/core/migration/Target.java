@@ -4,6 +4,7 @@ import dev.switchback.core.decision.Draft;
 import dev.switchback.core.decision.Outcome;
 import dev.switchback.core.gates.Subject;
 import dev.switchback.core.query.NameRules;
+import dev.switchback.core.state.Migration;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.Throttle;
@@ -34,9 +35,10 @@ sealed interface Target permits TableTarget, IndexTarget {
     Outcome beforeContract(Function<Subject, Outcome> step);
 
     /** For when the gate has let it through, as is the next. */
-    Outcome approve(String message);
+    Outcome approve(Migration.Approval approval, String message);
 
-    Outcome contract(String message);
+    /** A move does without the old shards that are given up. */
+    Outcome contract(List<Integer> givenUp, String message);
 
     Outcome cutover(Command.Cutover command, PortSessions sessions);
 

@@ -242,16 +242,16 @@ public final class Work {
         return dataset.shards().stream().mapToLong(this::rate).sum();
     }
 
-    /** Until the slowest shard ends its copy or, once it has, its verify round, at its present rate. */
+    /** Until the slowest shard ends its copy or, once it has, its verify round, at its average rate. */
     public @Nullable Long etaSeconds() {
         return dataset.shards().stream()
                 // Each shard's figures are read once, because a report may replace them at any moment.
-                .flatMap(shard -> figures(shard).filter(figures -> figures.recordsPerSecond() > 0).stream()
+                .flatMap(shard -> figures(shard).filter(figures -> figures.averagePerSecond() > 0).stream()
                         .map(figures -> {
                             long done = subject.mirror(shard).copied()
                                     ? figures.verifiedRecords()
                                     : figures.copiedRecords();
-                            return Math.ceilDiv(Math.max(0, figures.totalRecords() - done), figures.recordsPerSecond());
+                            return Math.ceilDiv(Math.max(0, figures.totalRecords() - done), figures.averagePerSecond());
                         }))
                 .max(Comparator.naturalOrder())
                 .orElse(null);

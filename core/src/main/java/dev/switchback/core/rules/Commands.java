@@ -80,7 +80,7 @@ final class Commands {
             if (request.command() instanceof Command.Approve) {
                 Authors.refuseOwnApproval(state, label.subject(), request.actor());
             }
-            outcome = run(draft, operate, input.shards());
+            outcome = run(draft, input);
             if (outcome instanceof Outcome.Accepted(CommandReply reply) && reply.changed()) {
                 Gates.require(input.outages());
             }
@@ -130,7 +130,9 @@ final class Commands {
                 || command instanceof Command.Amend;
     }
 
-    private static Outcome run(Draft draft, Input.Operate operate, List<Integer> unseen) {
+    private static Outcome run(Draft draft, Input.OperateUnseen input) {
+        Input.Operate operate = input.operate();
+        List<Integer> unseen = input.shards();
         Command command = operate.request().command();
         Findings findings = operate.findings();
         Verbs verbs = new Verbs(draft, label(command).subject());
@@ -152,17 +154,18 @@ final class Commands {
             case Command.Amend amend -> Amendments.amend(draft, amend, findings);
             case Command.Cutover cutover -> verbs.cutover(cutover, operate.sessions());
             case Command.Rollback rollback -> verbs.rollback(rollback, unseen);
-            case Command.Approve approve -> verbs.approve();
+            case Command.Approve approve -> verbs.approve(approve, input.lostOldShards());
             case Command.Contract contract -> {
                 draft.state()
                         .migrating(contract.migration())
                         .ifPresent(
                                 dataset -> Gates.require(new PortGate(dataset, operate.sessions()).againstContract()));
-                yield verbs.contract(unseen);
+                yield verbs.contract(unseen, input.lostOldShards());
             }
             case Command.Readdress readdress -> Addresses.change(draft, readdress);
             case Command.AddToken add -> Tokens.add(draft, add);
             case Command.RotateToken rotate -> Tokens.rotate(draft, rotate);
+            case Command.ConfirmToken confirm -> Tokens.confirm(draft, confirm.name());
             case Command.RevokeToken revoke -> Tokens.revoke(draft, revoke.name());
             case Command.RevokeCertificate revoke -> Tokens.revokeCertificate(draft, revoke.key());
             case Command.AddFreeze add -> Freezes.add(draft, add.window());
@@ -199,6 +202,7 @@ final class Commands {
             case Command.Readdress readdress -> new Label("readdress", readdress.shard());
             case Command.AddToken add -> new Label("add_token", add.name());
             case Command.RotateToken rotate -> new Label("rotate_token", rotate.name());
+            case Command.ConfirmToken confirm -> new Label("confirm_token", confirm.name());
             case Command.RevokeToken revoke -> new Label("revoke_token", revoke.name());
             case Command.RevokeCertificate revoke -> new Label("revoke_certificate", revoke.key());
             case Command.AddFreeze add -> new Label("add_freeze", add.window().name());

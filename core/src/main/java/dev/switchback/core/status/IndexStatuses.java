@@ -206,6 +206,10 @@ final class IndexStatuses {
                         IndexSuspensions.notes(index),
                         index.releasing() ? Stream.<String>empty() : Stream.of(whoWaits()),
                         index.cutOver() ? Rebuilds.lostByRollback(state, index).stream() : Stream.<String>empty(),
+                        index.cutOver() && index.own() != null
+                                ? Rebuilds.leftBehind(state, index).stream()
+                                        .map(change -> "a rollback would be refused: " + change)
+                                : Stream.<String>empty(),
                         leftovers)
                 .flatMap(notes -> notes)
                 .toList();

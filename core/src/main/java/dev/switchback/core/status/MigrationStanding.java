@@ -73,7 +73,7 @@ public final class MigrationStanding {
     }
 
     /** What refuses the next step: cutover until every slice is cut over, and then contract. */
-    public List<Blocker> blockers(State state, Instant now) {
+    public List<Blocker> blockers(State state, List<Integer> lostOldShards, Instant now) {
         if (migration.removing() || isPastVerdicts()) {
             return List.of();
         }
@@ -94,7 +94,7 @@ public final class MigrationStanding {
             blockers.addAll(Gates.oldLayoutInUse(subject));
         } else {
             List<Blocker> gate = ladder.isCutOver()
-                    ? Gates.contract(state, subject, now)
+                    ? Gates.contract(state, subject, lostOldShards, now)
                     : Gates.cutover(
                             state,
                             dataset,
@@ -135,6 +135,12 @@ public final class MigrationStanding {
                     : List.of();
         }
         List<String> notes = new ArrayList<>(MoveSuspensions.notes(dataset));
+        List<String> unattached = dataset.namesOf(link -> Links.awaitsItsMirror(dataset, link));
+        if (!unattached.isEmpty()) {
+            notes.add("on " + ShardBlockers.names(unattached) + ", " + Links.oneCopy(dataset)
+                    + ", until store " + migration.plan().store()
+                    + " is attached; that waits for the preload, unless you pause the copy or give it a --max-rate");
+        }
         MoveSuspensions.possibleLoss(state, dataset).ifPresent(notes::add);
         RollbackGate.blockers(dataset).forEach(difference -> notes.add("a rollback would be refused: " + difference));
         if (!unwrappedWriters().isEmpty()) {

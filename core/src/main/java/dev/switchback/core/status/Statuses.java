@@ -126,7 +126,9 @@ public final class Statuses {
         if (next != null && !next.leadsBack() && standing.hasLostItsAuthority()) {
             next = Next.detach(migration.name());
         }
-        Gates.addOtherCodes(blockers, standing.blockers(state, now));
+        LostOldShards lost = new LostOldShards(dataset, progress);
+        lost.advice().ifPresent(blockers::add);
+        Gates.addOtherCodes(blockers, standing.blockers(state, lost.approved(), now));
 
         return new MigrationStatus(
                 migration.name(),

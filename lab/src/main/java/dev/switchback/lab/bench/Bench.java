@@ -26,6 +26,7 @@ import picocli.CommandLine;
             WideScenario.class,
             FailoverScenario.class,
             QuarterScenario.class,
+            SoakScenario.class,
             ControlScenario.class,
             WaitsScenario.class,
             Fill.class,

@@ -1,5 +1,6 @@
 package dev.switchback.lab.bench;
 
+import dev.switchback.fleet.FleetInfo;
 import dev.switchback.lab.data.Employees;
 import dev.switchback.lab.data.ExpectedDocuments;
 import dev.switchback.lab.data.SearchServer;
@@ -19,12 +20,13 @@ final class BulkLimit {
 
     private BulkLimit() {}
 
-    static double seconds(SearchServer server, Employees employees) {
+    static double seconds(FleetInfo fleet, Employees employees) {
+        SearchServer server = SearchServer.of(fleet);
         Queue<byte[]> bulks = IntStream.range(0, Math.ceilDiv(employees.count(), DOCUMENTS_PER_BULK))
                 .parallel()
                 .mapToObj(bulk -> request(employees, bulk * DOCUMENTS_PER_BULK + 1))
                 .collect(Collectors.toCollection(ConcurrentLinkedQueue::new));
-        try (ScratchIndex index = ScratchIndex.create(server);
+        try (ScratchIndex index = ScratchIndex.create(fleet);
                 ExecutorService threads = Executors.newCachedThreadPool()) {
             long start = System.nanoTime();
             CompletableFuture.allOf(Stream.generate(

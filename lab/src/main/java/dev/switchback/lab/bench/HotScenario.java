@@ -39,6 +39,17 @@ final class HotScenario implements Callable<Integer> {
             description = "Seconds in each state. Default: ${DEFAULT-VALUE}.")
     private int restSeconds = 10;
 
+    @CommandLine.Option(
+            names = "--backup",
+            paramLabel = "SECONDS",
+            description = "After cutover, keep a snapshot open for so long, as a backup does.")
+    private int backupSeconds;
+
+    @CommandLine.Option(
+            names = "--referred",
+            description = "Another table has a foreign key to the employees, as the leave requests have.")
+    private boolean referred;
+
     private record State(Figures figures, Map<String, Double> cores) {
         /** For one write and one read. */
         double cpuMicros() {
@@ -82,6 +93,10 @@ final class HotScenario implements Callable<Integer> {
 
     private Run run(Rig rig, Job job) {
         delayCommits(rig);
+        if (referred) {
+            DirectShards.of(rig.fleet())
+                    .execute("CREATE TABLE badges (employee_id bigint PRIMARY KEY REFERENCES employees)");
+        }
         job.load().focus((double) hotRate / setup.rate);
         Bench.progress("  the hot record has %,d bytes".formatted(job.load().hottestRecordBytes()));
         setup.warmUp(job);
@@ -91,6 +106,9 @@ final class HotScenario implements Callable<Integer> {
         rest("mirrored", rig, job, cores);
         Race.thereAndBack(job, verified);
         rest("cut_over", rig, job, cores);
+        if (backupSeconds > 0) {
+            restBesideABackup(rig, job, cores);
+        }
         job.step("verify");
         job.checkpoint(Layouts.BOTH);
         job.operator().run("approve", job.migration());
@@ -114,6 +132,20 @@ final class HotScenario implements Callable<Integer> {
         Waiting.sleep(Duration.ofSeconds(restSeconds));
         job.load().mark("rested");
         cores.put(state, usage.cores());
+    }
+
+    /** The last seconds count, since the dead rows that the snapshot keeps cost ever more. */
+    private void restBesideABackup(Rig rig, Job job, Map<String, Map<String, Double>> cores) {
+        DirectShards.of(rig.fleet()).inParallel(1, (backup, shard, _) -> {
+            DirectShards.execute(backup, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+            Waiting.sleep(Duration.ofSeconds(Math.max(0, backupSeconds - restSeconds)));
+            if (shard == 0) {
+                rest("backup", rig, job, cores);
+            } else {
+                Waiting.sleep(Duration.ofSeconds(restSeconds));
+            }
+            return shard;
+        });
     }
 
     /** It stands for a slower disk, or a synchronous standby. */

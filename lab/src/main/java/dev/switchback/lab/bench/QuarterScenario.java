@@ -76,7 +76,7 @@ final class QuarterScenario implements Callable<Integer> {
     public Integer call() {
         for (int run = 0; run < setup.runs; run++) {
             Bench.progress("run %d of %d, seed %d".formatted(run + 1, setup.runs, setup.seed + run));
-            try (Rig rig = setup.rigWithSearch(run, Map.of(LeaveTables.NEW_STORE, 1));
+            try (Rig rig = setup.rigWithSearch(run, Map.of(LeaveTables.NEW_STORE, 1), 1);
                     Quarter quarter = Quarter.adopt(rig, leaveRequests(), searchesPerSecond)) {
                 Bench.progress("  both datasets are adopted, and the first index serves");
                 run(rig, quarter);

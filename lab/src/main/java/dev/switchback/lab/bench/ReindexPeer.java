@@ -1,5 +1,6 @@
 package dev.switchback.lab.bench;
 
+import dev.switchback.fleet.FleetInfo;
 import dev.switchback.lab.data.ExpectedDocuments;
 import dev.switchback.lab.data.SearchServer;
 import dev.switchback.lab.load.Figures;
@@ -28,14 +29,16 @@ final class ReindexPeer {
         }
     }
 
+    private final FleetInfo fleet;
     private final SearchServer server;
     private final Load load;
     private final int records;
     private final int mostSlices = Math.max(2, Runtime.getRuntime().availableProcessors() / 2);
     private int copies;
 
-    ReindexPeer(SearchServer server, Load load, int records) {
-        this.server = server;
+    ReindexPeer(FleetInfo fleet, Load load, int records) {
+        this.fleet = fleet;
+        this.server = SearchServer.of(fleet);
         this.load = load;
         this.records = records;
     }
@@ -72,7 +75,7 @@ final class ReindexPeer {
                 "max_docs", mostDocuments);
         String step = "peer " + ++copies;
         Copy copy;
-        try (ScratchIndex index = ScratchIndex.create(server)) {
+        try (ScratchIndex index = ScratchIndex.create(fleet)) {
             load.mark(step);
             long start = System.nanoTime();
             JsonNode reply = server.web()

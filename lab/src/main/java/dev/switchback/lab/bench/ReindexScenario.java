@@ -1,5 +1,6 @@
 package dev.switchback.lab.bench;
 
+import dev.switchback.fleet.FleetInfo;
 import dev.switchback.lab.data.ExpectedDocuments;
 import dev.switchback.lab.data.SearchServer;
 import dev.switchback.lab.history.Snapshot.Layouts;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
@@ -48,6 +50,12 @@ final class ReindexScenario implements Callable<Integer> {
             description = "Searches a second. Default: ${DEFAULT-VALUE}.")
     private int searchesPerSecond = 50;
 
+    @Option(
+            names = "--search-nodes",
+            converter = Setup.Positive.class,
+            description = "With more than one, every index has a replica. Default: ${DEFAULT-VALUE}.")
+    private int searchNodes = 1;
+
     @Option(names = "--acknowledge", paramLabel = "indexed|queued", description = "The plan's. Default: indexed.")
     private Acknowledge acknowledge = Acknowledge.INDEXED;
 
@@ -66,12 +74,12 @@ final class ReindexScenario implements Callable<Integer> {
     public Integer call() {
         for (int run = 0; run < setup.runs; run++) {
             Bench.progress("run %d of %d, seed %d".formatted(run + 1, setup.runs, setup.seed + run));
-            try (Rig rig = setup.rigWithSearch(run)) {
+            try (Rig rig = setup.rigWithSearch(run, Map.of(), searchNodes)) {
                 if (race.runs(Race.Side.SWITCHBACK) || race.runs(Race.Side.PEER)) {
                     runUnderLoad(rig);
                 }
                 if (race.runs(Race.Side.LIMIT)) {
-                    limits.add(BulkLimit.seconds(SearchServer.of(rig.fleet()), rig.employees()));
+                    limits.add(BulkLimit.seconds(rig.fleet(), rig.employees()));
                 }
             }
         }
@@ -90,12 +98,12 @@ final class ReindexScenario implements Callable<Integer> {
             try (Reindex job = acknowledge == Acknowledge.QUEUED
                     ? Reindex.queuedBeside(rig, tables, searchesPerSecond)
                     : Reindex.beside(rig, tables, searchesPerSecond)) {
-                takeTurns(server, tables, job);
+                takeTurns(rig.fleet(), tables, job);
             }
         }
     }
 
-    private void takeTurns(SearchServer server, Job tables, Reindex job) {
+    private void takeTurns(FleetInfo fleet, Job tables, Reindex job) {
         Load load = tables.load();
         Optional<Steps.Verified> verified = Optional.empty();
         if (race.runs(Race.Side.SWITCHBACK)) {
@@ -104,7 +112,7 @@ final class ReindexScenario implements Callable<Integer> {
             setup.warmUp(job);
         }
         if (race.runs(Race.Side.PEER)) {
-            ReindexPeer peer = new ReindexPeer(server, load, setup.records);
+            ReindexPeer peer = new ReindexPeer(fleet, load, setup.records);
             unthrottled.add(peer.unthrottled());
             double p99 = verified.isPresent() ? load.figures("start"::equals).writeP99() : Figures.TARGET_P99_MILLIS;
             peer.throttledTo(p99, unthrottled.getLast()).ifPresent(throttled::add);
@@ -161,6 +169,7 @@ final class ReindexScenario implements Callable<Integer> {
     private BenchReport report() {
         BenchReport report = race.report(setup, "reindex")
                 .put("searches_per_second", searchesPerSecond)
+                .put("search_nodes", searchNodes)
                 .put("acknowledge", acknowledge.name().toLowerCase(Locale.ROOT))
                 .race(ours, "", List.of(), limits);
         if (!ours.isEmpty()) {

@@ -1,5 +1,6 @@
 package dev.switchback.lab.bench;
 
+import dev.switchback.fleet.FleetInfo;
 import dev.switchback.lab.data.ExpectedDocuments;
 import dev.switchback.lab.data.SearchServer;
 import dev.switchback.lab.data.Web;
@@ -12,9 +13,11 @@ import tools.jackson.databind.node.ObjectNode;
 record ScratchIndex(Web server) implements AutoCloseable {
     static final String NAME = "scratch";
 
-    static ScratchIndex create(SearchServer server) {
-        Object yaml =
-                new org.snakeyaml.engine.v2.api.Load(LoadSettings.builder().build()).loadFromString(Reindex.PLAN);
+    static ScratchIndex create(FleetInfo fleet) {
+        SearchServer server = SearchServer.of(fleet);
+        Object yaml = new org.snakeyaml.engine.v2.api.Load(
+                        LoadSettings.builder().build())
+                .loadFromString(Reindex.forFleet(fleet, Reindex.PLAN));
         JsonNode plan = ExpectedDocuments.JSON.valueToTree(yaml).path("index");
         ObjectNode index = plan.asObject().retain("settings", "mappings");
         index.withObjectProperty("settings").put("refresh_interval", "-1").put("translog.flush_threshold_size", "2gb");

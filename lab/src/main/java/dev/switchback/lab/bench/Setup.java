@@ -108,12 +108,10 @@ final class Setup {
         return up(new FleetSpec(shards, routers, agents, extraStores), new Employees(records, seed + run, shape, keys));
     }
 
-    Rig rigWithSearch(int run) {
-        return rigWithSearch(run, Map.of());
-    }
-
-    Rig rigWithSearch(int run, Map<String, Integer> extraStores) {
-        return up(new FleetSpec(shards, routers, agents, extraStores, true), new Employees(records, seed + run));
+    Rig rigWithSearch(int run, Map<String, Integer> extraStores, int searchNodes) {
+        return up(
+                new FleetSpec(shards, routers, agents, extraStores).withSearchNodes(searchNodes),
+                new Employees(records, seed + run));
     }
 
     private Rig up(FleetSpec spec, Employees employees) {

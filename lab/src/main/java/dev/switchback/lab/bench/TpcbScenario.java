@@ -5,6 +5,8 @@ import dev.switchback.lab.data.Employees;
 import dev.switchback.lab.data.Pgbench;
 import dev.switchback.lab.data.Resources;
 import dev.switchback.lab.job.Rig;
+import dev.switchback.lab.load.Waiting;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.regex.MatchResult;
@@ -38,6 +40,9 @@ final class TpcbScenario implements Callable<Integer> {
     @Option(names = "--keep", description = "Keep the stopped fleet's folder, with its logs.")
     private boolean keep;
 
+    @Option(names = "--peer", description = "Then time a synchronous subscription too, on servers of its own.")
+    private boolean peer;
+
     private final BenchReport report = new BenchReport();
     private long acknowledged;
 
@@ -48,9 +53,15 @@ final class TpcbScenario implements Callable<Integer> {
                 .put("cores", Runtime.getRuntime().availableProcessors())
                 .put("scale", scale)
                 .put("clients", clients);
+        int violations = (bySwitchback() ? 0 : 1) + (!peer || bySubscription() ? 0 : 1);
+        System.out.println(report.put("violations", violations).json());
+        return violations == 0 ? 0 : 1;
+    }
+
+    private boolean bySwitchback() {
         try (Rig rig = Rig.withoutFleet(new Employees(1, 0), keep)) {
             WholeMove move = WholeMove.up(rig);
-            move.pgbench(move.oldStore(), "--initialize", "--scale=" + scale).report();
+            fill(move, move.oldStore());
             double direct = medianRate("direct", move, move.oldStore());
             move.adopt();
             report.put("adopted_share", medianRate("adopted", move, move.port()) / direct);
@@ -60,13 +71,43 @@ final class TpcbScenario implements Callable<Integer> {
                     .put("before_cutover_share", medianRate("before_cutover", move, move.port()) / direct);
             move.cutOver();
             report.put("after_cutover_share", medianRate("after_cutover", move, move.port()) / direct);
-
-            boolean right = move.storesAgree()
-                    && move.newStore().sum(Resources.sql("tpcb-totals")) == 1
-                    && move.newStore().sum("SELECT count(*) FROM pgbench_history") == acknowledged;
-            System.out.println(report.put("violations", right ? 0 : 1).json());
-            return right ? 0 : 1;
+            return endedRight(move);
         }
+    }
+
+    /** Each commit waits until the subscriber has applied and flushed it. Its direct rate is of the same servers, before they publish. */
+    private boolean bySubscription() {
+        try (Rig rig = Rig.withoutFleet(new Employees(1, 0), keep)) {
+            WholeMove move = WholeMove.up(rig);
+            fill(move, move.oldStore());
+            double direct = medianRate("peers_direct", move, move.oldStore());
+            ReplicationPeer.Servers servers = ReplicationPeer.Servers.prepare(rig, WholeMove.NEW_STORE);
+            fill(move, move.oldStore());
+            fill(move, move.newStore());
+            servers.source().execute("CREATE PUBLICATION whole FOR ALL TABLES");
+            servers.target().execute(servers.subscription("whole", ", copy_data = false"));
+            servers.target().execute("ALTER SUBSCRIPTION whole SET (synchronous_commit = local)");
+            servers.source().execute("ALTER SYSTEM SET synchronous_standby_names = whole");
+            servers.source().execute("SELECT pg_reload_conf()");
+            Waiting.until(
+                    "the subscription is synchronous",
+                    Duration.ofMinutes(1),
+                    () -> servers.source().sum("SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'sync'")
+                            == 1);
+            report.put("subscription_share", medianRate("subscription", move, move.oldStore()) / direct);
+            return endedRight(move);
+        }
+    }
+
+    private void fill(WholeMove move, DirectShards store) {
+        move.pgbench(store, "--initialize", "--scale=" + scale).report();
+        acknowledged = 0;
+    }
+
+    private boolean endedRight(WholeMove move) {
+        return move.storesAgree()
+                && move.newStore().sum(Resources.sql("tpcb-totals")) == 1
+                && move.newStore().sum("SELECT count(*) FROM pgbench_history") == acknowledged;
     }
 
     /** The first run only warms up. */

@@ -7,6 +7,7 @@ import dev.switchback.lab.check.Violation;
 import dev.switchback.lab.data.SearchServer;
 import dev.switchback.lab.data.Web;
 import dev.switchback.lab.history.Diary;
+import dev.switchback.lab.job.OnExit;
 import dev.switchback.lab.load.Waiting;
 import dev.switchback.protocol.ProblemException;
 import java.io.IOException;
@@ -39,7 +40,7 @@ public final class Machines implements AutoCloseable {
     private final @Nullable Path library;
     private final Map<String, Machine> machines = new LinkedHashMap<>();
     private final Thread supervisor = Thread.ofPlatform().daemon().unstarted(this::supervise);
-    private final Thread onExit = new Thread(this::killAll);
+    private final OnExit onExit = new OnExit(this::killAll);
     private volatile boolean closed;
 
     /** Makes the fleet and launches its members. {@code Fleet.up} then waits for them. */
@@ -56,7 +57,7 @@ public final class Machines implements AutoCloseable {
                 machine.copyDisk(emptyDisk(machine));
             }
         }
-        Runtime.getRuntime().addShutdownHook(onExit);
+        onExit.arm();
         machines.values().forEach(Machine::supervise);
         supervisor.setUncaughtExceptionHandler((_, error) -> diary.failed(error));
         supervisor.start();
@@ -83,7 +84,7 @@ public final class Machines implements AutoCloseable {
     @Override
     public void close() {
         killAll();
-        Runtime.getRuntime().removeShutdownHook(onExit);
+        onExit.cancel();
     }
 
     /** Whether the members' clocks, disks and connections can be meddled with. */

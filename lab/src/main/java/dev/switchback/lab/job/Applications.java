@@ -22,14 +22,14 @@ public final class Applications implements AutoCloseable {
 
     private final Map<String, Process> processes = new ConcurrentHashMap<>();
     private final Map<String, String> urls = new HashMap<>();
-    private final Thread onExit = new Thread(this::kill);
+    private final OnExit onExit = new OnExit(this::kill);
 
     private Applications() {}
 
     /** Returns once both listen. Their logs go to the folder. */
     public static Applications start(FleetInfo fleet, Path logs) {
         Applications applications = new Applications();
-        Runtime.getRuntime().addShutdownHook(applications.onExit);
+        applications.onExit.arm();
         try {
             applications.launch("Monolith", DirectShards.MAIN, fleet, logs);
             applications.launch("LeaveService", LeaveTables.NEW_STORE, fleet, logs);
@@ -76,7 +76,7 @@ public final class Applications implements AutoCloseable {
     @Override
     public void close() {
         kill();
-        Runtime.getRuntime().removeShutdownHook(onExit);
+        onExit.cancel();
     }
 
     private void launch(String program, String store, FleetInfo fleet, Path logs) throws IOException {

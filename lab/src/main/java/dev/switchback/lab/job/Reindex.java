@@ -1,5 +1,6 @@
 package dev.switchback.lab.job;
 
+import dev.switchback.fleet.FleetInfo;
 import dev.switchback.lab.check.Violation;
 import dev.switchback.lab.data.Resources;
 import dev.switchback.lab.history.OperatorCall;
@@ -17,14 +18,20 @@ public final class Reindex extends Steps {
 
     private Reindex(Rig rig, Load load, SearchLoad searches, String plan) {
         // An operator of its own, since the gates are checked on one migration's commands.
-        super(rig, new Operator(rig.fleetFolder()), load, plan);
+        super(rig, new Operator(rig.fleetFolder()), load, forFleet(rig.fleet(), plan));
         this.searches = searches;
     }
 
     /** Runs {@code start --wait} for the first index. It serves when that returns. */
     public static OperatorCall buildFirstIndex(Rig rig, String... flags) {
-        String plan = rig.file("index-employees.yaml", Resources.example("quillmark/index-employees.yaml"));
+        String plan = rig.file(
+                "index-employees.yaml", forFleet(rig.fleet(), Resources.example("quillmark/index-employees.yaml")));
         return new Operator(rig.fleetFolder()).run(waiting("start", plan, List.of(flags)));
+    }
+
+    /** The example's plans ask for no replica. On several search nodes they get one. */
+    public static String forFleet(FleetInfo fleet, String plan) {
+        return fleet.searchNodes().size() > 1 ? plan.replace("number_of_replicas: 0", "number_of_replicas: 1") : plan;
     }
 
     /** Starts the searches, which need the first index. */

@@ -25,7 +25,7 @@ public final class Rig implements AutoCloseable {
     private final Path folder;
     private final Employees employees;
     private final boolean keepFolder;
-    private final Thread onExit = new Thread(this::takeDown);
+    private final OnExit onExit = new OnExit(this::takeDown);
     private Operator.Program program = Operator.Program.THIS_BUILD;
 
     private Rig(Path folder, Employees employees, boolean keepFolder) {
@@ -57,7 +57,7 @@ public final class Rig implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        Runtime.getRuntime().addShutdownHook(rig.onExit);
+        rig.onExit.arm();
         return rig;
     }
 
@@ -137,7 +137,7 @@ public final class Rig implements AutoCloseable {
     @Override
     public void close() {
         takeDown();
-        Runtime.getRuntime().removeShutdownHook(onExit);
+        onExit.cancel();
     }
 
     private Optional<Long> pidOf(String name) {

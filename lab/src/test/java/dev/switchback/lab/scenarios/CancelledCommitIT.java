@@ -14,6 +14,8 @@ class CancelledCommitIT extends PortScenario {
     private static final String WAITING = "set_config('synchronous_commit', 'on', true)";
     private static final String CANCEL = "SELECT count(pg_cancel_backend(pid)) FROM pg_stat_activity"
             + " WHERE wait_event = 'SyncRep' AND application_name = 'impatient'";
+    private static final String WAITS =
+            "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND application_name <> 'switchback'";
 
     @AfterEach
     void waitForNoStandby() {
@@ -23,12 +25,7 @@ class CancelledCommitIT extends PortScenario {
     @Test
     void nothingIsAcknowledgedOrShownAsCommittedThatNoStandbyHasConfirmed() {
         adopt(JdbcScenario.NOTES + "CREATE UNLOGGED TABLE cache (id int)", "{notes: {record_key: [id]}}");
-        configure("SET synchronous_commit = local", "SET synchronous_standby_names = absent");
-        await(
-                "the server knows",
-                () -> textsIn(Side.OLD, "SHOW synchronous_standby_names").contains("absent"));
-        // The checkpointer is what has commits wait, and it reads its settings before a checkpoint.
-        cluster.asSuperuser("main").execute("CHECKPOINT");
+        nameAnAbsentStandby();
 
         for (String heard : List.of("notice", "error")) {
             String write =
@@ -51,6 +48,82 @@ class CancelledCommitIT extends PortScenario {
         expectUnknownOnceCancelled(
                 "SET client_min_messages = error",
                 "DO $$ BEGIN INSERT INTO notes VALUES (101); PERFORM " + WAITING + "; COMMIT; END $$");
+    }
+
+    /** To everyone else, a commit that does not wait is one whose wait was cancelled. */
+    @Test
+    void norIsItShownBeforeTheReadersOwnCommit() {
+        adopt(JdbcScenario.NOTES, "{notes: {record_key: [id]}}");
+        SqlSession reader = closedAtTheEnd(patientReader());
+        nameAnAbsentStandby();
+        store(Side.OLD).execute("INSERT INTO notes VALUES (7)");
+
+        for (String read : List.of(
+                "BEGIN; SELECT id FROM notes",
+                "BEGIN; SELECT id FROM notes; ROLLBACK",
+                "BEGIN; UPDATE notes SET id = id RETURNING id",
+                "INSERT INTO notes VALUES (7)")) {
+            assertThatThrownBy(onceCancelled(() -> reader.run(read))::join, read)
+                    .cause()
+                    .hasMessageStartingWith("40001");
+            reader.run("ROLLBACK");
+        }
+
+        reader.run("BEGIN");
+        CompletableFuture<Void> read = inBackground(
+                () -> assertThat(reader.texts("SELECT id FROM notes")).containsExactly("7"));
+        await("a commit waits", () -> cluster.asSuperuser("main").sum(WAITS) > 0);
+        assertThat(read).isNotDone();
+        configure("RESET synchronous_standby_names");
+        read.join();
+        reader.run("COMMIT");
+    }
+
+    @Test
+    void theFirstStandbyCountsAtOnceThoughNoSessionCanBeMadeToEnterAgain() {
+        adopt(JdbcScenario.NOTES, "{notes: {record_key: [id]}}");
+        DirectShards server = cluster.asSuperuser("main");
+        try (SqlSession lone = patientReader();
+                SqlSession inBlock = patientReader()) {
+            server.execute("""
+                    CREATE FUNCTION forbid() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'no DDL'; END $$;
+                    CREATE EVENT TRIGGER forbid ON ddl_command_start WHEN TAG IN ('ALTER SCHEMA') EXECUTE FUNCTION forbid()""");
+            nameAnAbsentStandby();
+            store(Side.OLD).execute("INSERT INTO notes VALUES (7)");
+
+            assertThatThrownBy(onceCancelled(() -> lone.run("SELECT id FROM notes"))::join)
+                    .cause()
+                    .hasMessageStartingWith("08007");
+            assertThatThrownBy(onceCancelled(() -> inBlock.run("BEGIN; SELECT id FROM notes"))::join)
+                    .cause()
+                    .hasMessageStartingWith("40001");
+        } finally {
+            server.execute("DROP FUNCTION IF EXISTS forbid CASCADE");
+        }
+    }
+
+    private SqlSession patientReader() {
+        SqlSession session = new SqlSession(port(), 0);
+        session.run("SET synchronous_commit = on");
+        return session;
+    }
+
+    private CompletableFuture<Void> onceCancelled(Runnable statement) {
+        CompletableFuture<Void> call = inBackground(statement);
+        DirectShards server = cluster.asSuperuser("main");
+        await(
+                "each wait for the standby has been cancelled",
+                () -> server.sum(WAITS.replace("*", "pg_cancel_backend(pid)")) == 0 && call.isDone());
+        return call;
+    }
+
+    private void nameAnAbsentStandby() {
+        configure("SET synchronous_commit = local", "SET synchronous_standby_names = absent");
+        await(
+                "the server knows",
+                () -> textsIn(Side.OLD, "SHOW synchronous_standby_names").contains("absent"));
+        // The checkpointer is what has commits wait, and it reads its settings before a checkpoint.
+        cluster.asSuperuser("main").execute("CHECKPOINT");
     }
 
     private void expectUnknownOnceCancelled(String... statements) {

@@ -136,6 +136,7 @@ class OpenApiIT extends SearchScenario {
         send(200, new Command.AddToken("ana", List.of(Role.VIEWER), Token.hashOf(Token.newSecret())));
         send(200, new Command.RotateToken("ana", Token.hashOf(Token.newSecret()), Duration.ofHours(1)));
         call("listTokens", 200, "");
+        send(200, new Command.ConfirmToken("ana"));
         send(200, new Command.RevokeToken("ana"));
         call("listUnconfirmedRouters", 200, "");
         send(200, new Command.AddFreeze(new Freeze("later", null, "2099-01-01 00:00", "2099-01-02 00:00", "UTC")));

@@ -32,7 +32,15 @@ final class Programs {
 
     /** A Python that comes first on the PATH may not see Debian's packages. */
     static String pythonWithPsycopg() {
-        Path own = Path.of("../.cache/psycopg/bin/python3");
+        return pythonWith("psycopg");
+    }
+
+    static String pythonWithDjango() {
+        return pythonWith("django");
+    }
+
+    private static String pythonWith(String module) {
+        Path own = Path.of("../.cache/" + module + "/bin/python3");
         return Files.isExecutable(own) ? own.toString() : "/usr/bin/python3";
     }
 

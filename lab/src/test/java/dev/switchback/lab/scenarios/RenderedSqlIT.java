@@ -73,6 +73,8 @@ class RenderedSqlIT extends Scenario {
                 .replaceAll("(switchbackgate_\\w+_)\\p{XDigit}{7}\\b", "$1xxxxxxx")
                 // The transaction that made a trigger, whose number depends on how many looks came first.
                 .replaceAll("(\\.if_watched\\('[^']+', )'\\d+'", "$1'xxx'")
+                // A table's number, which depends on what the server has made meanwhile.
+                .replaceAll("\\d+(?=::pg_catalog\\.oid AND token |'::pg_catalog\\.regclass])", "xxx")
                 .replaceAll("\n{3,}", "\n\n")
                 .strip()
                 .concat("\n");

@@ -74,6 +74,24 @@ class SearchAliasesIT extends SearchScenario {
         assertThat(count(INDEX)).isEqualTo(EMPLOYEES.count());
     }
 
+    @Test
+    void aRollbackLeavesAFieldBehindOnlyAsADetach() {
+        buildIndex();
+        start("--wait");
+        run("cutover");
+        openSearch.call(
+                "PUT",
+                "/" + concreteIndex(migration) + "/_mapping",
+                "{\"properties\": {\"shade\": {\"type\": \"keyword\"}}}");
+
+        awaitStatus("it warns", status -> status.notes().toString().contains("a rollback would be refused"));
+        assertThat(refused("rollback").get(AliasCodes.SERVING_INDEX_CHANGED).message())
+                .contains("shade");
+        run("rollback", "--detach");
+
+        assertThat(indexes(INDEX)).containsExactly(concreteIndex(first));
+    }
+
     private boolean isBlockedBySetting() {
         return operator.status(migration).blockers().toString().contains("max_result_window");
     }

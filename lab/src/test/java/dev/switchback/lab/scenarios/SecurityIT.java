@@ -32,6 +32,7 @@ import dev.switchback.protocol.operator.MigrationStatus;
 import dev.switchback.protocol.operator.PlanPreview;
 import dev.switchback.protocol.routing.RouterCall;
 import java.io.BufferedReader;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.PrintWriter;
@@ -202,6 +203,9 @@ class SecurityIT {
         String leaked = certificates.resolve("leaked.pem").toString();
         SSLContext thief = showing(certificates, "leaked");
         assertThat(raftGreets(thief)).isTrue();
+        assertThat(raftStatusFor(thief))
+                .as("it is taken for a node, in a session that it resumes")
+                .isEqualTo("7");
         assertThat(as(
                         "owner",
                         3,
@@ -212,13 +216,18 @@ class SecurityIT {
                 .contains("certificate_in_use");
         assertThat(as("ana", 1, "tokens", "revoke", "--certificate", leaked)).contains("cluster's own token");
 
-        try (Socket channel = askForAChannel(thief)) {
+        try (Socket channel = askForAChannel(thief);
+                SSLSocket raft = callRaft(showing(certificates, "leaked"))) {
+            assertThat(acknowledgesSettings(raft, true)).isTrue();
             BufferedReader reply = new BufferedReader(new InputStreamReader(channel.getInputStream(), UTF_8));
             assertThat(reply.readLine()).contains(" 101 ");
 
             as("owner", 0, "tokens", "revoke", "--certificate", leaked);
 
             assertThat(reply.lines().toList()).as("the agent ends the channel").contains("");
+            await(
+                    "the controller no longer hears the connection that it had",
+                    () -> !acknowledgesSettings(raft, false));
         }
         try (HttpClient again = HttpClient.newBuilder().sslContext(thief).build()) {
             for (String node : List.of("agent-0", "router-0", CONTROLLERS[0])) {
@@ -232,6 +241,7 @@ class SecurityIT {
             }
         }
         assertThat(raftGreets(showing(certificates, "leaked"))).isFalse();
+        assertThat(raftStatusFor(thief)).isIn("16", "none");
         assertThat(raftGreets(showing(certificates))).isTrue();
     }
 
@@ -429,17 +439,57 @@ class SecurityIT {
 
     /** An HTTP/2 server speaks first, once it has accepted the handshake. */
     private boolean raftGreets(SSLContext context) throws IOException {
-        try (SSLSocket socket =
-                (SSLSocket) context.getSocketFactory().createSocket("127.0.0.1", fleet.raftPort(CONTROLLERS[0]))) {
-            SSLParameters http2 = socket.getSSLParameters();
-            http2.setApplicationProtocols(new String[] {"h2"});
-            socket.setSSLParameters(http2);
-            socket.setSoTimeout((int) Scenario.PATIENCE.toMillis());
+        try (SSLSocket socket = callRaft(context)) {
             try {
                 return socket.getInputStream().read() >= 0;
             } catch (IOException _) {
                 return false;
             }
+        }
+    }
+
+    /** The gRPC status of a call that no member may make: 7 for a node, and 16 for a stranger. */
+    private String raftStatusFor(SSLContext context) {
+        HttpRequest request = HttpRequest.newBuilder(URI.create("https://127.0.0.1:" + fleet.raftPort(CONTROLLERS[0])
+                        + "/ratis.grpc.AdminProtocolService/groupList"))
+                .header("content-type", "application/grpc")
+                .POST(HttpRequest.BodyPublishers.noBody())
+                .build();
+        try (HttpClient client = HttpClient.newBuilder().sslContext(context).build()) {
+            return client.sendAsync(request, HttpResponse.BodyHandlers.discarding())
+                    .thenApply(
+                            reply -> reply.headers().firstValue("grpc-status").orElseThrow())
+                    .exceptionally(_ -> "none")
+                    .join();
+        }
+    }
+
+    private SSLSocket callRaft(SSLContext context) throws IOException {
+        SSLSocket socket =
+                (SSLSocket) context.getSocketFactory().createSocket("127.0.0.1", fleet.raftPort(CONTROLLERS[0]));
+        SSLParameters http2 = socket.getSSLParameters();
+        http2.setApplicationProtocols(new String[] {"h2"});
+        socket.setSSLParameters(http2);
+        socket.setSoTimeout((int) Scenario.PATIENCE.toMillis());
+        return socket;
+    }
+
+    /** HTTP/2 must, and unlike pings they may be sent often. */
+    private static boolean acknowledgesSettings(SSLSocket socket, boolean first) {
+        try {
+            socket.getOutputStream().write((first ? "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" : "").getBytes(UTF_8));
+            socket.getOutputStream().write(new byte[] {0, 0, 0, 4, 0, 0, 0, 0, 0});
+            DataInputStream frames = new DataInputStream(socket.getInputStream());
+            while (true) {
+                int lengthAndType = frames.readInt();
+                int flags = frames.readByte();
+                frames.skipNBytes(Integer.BYTES + (lengthAndType >>> 8));
+                if (lengthAndType == 4 && flags == 1) {
+                    return true;
+                }
+            }
+        } catch (IOException _) {
+            return false;
         }
     }
 }

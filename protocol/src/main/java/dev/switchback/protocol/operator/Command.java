@@ -41,6 +41,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Command.Readdress.class, name = "readdress"),
     @JsonSubTypes.Type(value = Command.AddToken.class, name = "add_token"),
     @JsonSubTypes.Type(value = Command.RotateToken.class, name = "rotate_token"),
+    @JsonSubTypes.Type(value = Command.ConfirmToken.class, name = "confirm_token"),
     @JsonSubTypes.Type(value = Command.RevokeToken.class, name = "revoke_token"),
     @JsonSubTypes.Type(value = Command.RevokeCertificate.class, name = "revoke_certificate"),
     @JsonSubTypes.Type(value = Command.AddFreeze.class, name = "add_freeze"),
@@ -130,7 +131,17 @@ public sealed interface Command {
             boolean oldStoreLostNothing)
             implements Command {}
 
-    record Approve(String migration) implements Command {}
+    /**
+     * Consent to contract.
+     *
+     * @param endWindow contract need not wait for the rest of the window
+     * @param withoutOldStore a move's contract may do without the old shards that are out of reach now
+     */
+    record Approve(String migration, boolean endWindow, boolean withoutOldStore) implements Command {
+        public Approve(String migration) {
+            this(migration, false, false);
+        }
+    }
 
     record Contract(String migration) implements Command {}
 
@@ -170,6 +181,9 @@ public sealed interface Command {
 
     /** The token's earlier secrets work for {@code grace} at most. */
     record RotateToken(String name, String hash, Duration grace) implements Command {}
+
+    /** After a recovery: the token has been neither revoked nor rotated since the backup. */
+    record ConfirmToken(String name) implements Command {}
 
     record RevokeToken(String name) implements Command {}
 

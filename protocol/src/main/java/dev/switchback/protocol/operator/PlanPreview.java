@@ -45,6 +45,10 @@ public record PlanPreview(
                 migration, steps, records, sampledRecords, estimatedBytes, estimatedSeconds, warnings, notes, null);
     }
 
+    public PlanPreview withEstimates(long bytes, long seconds) {
+        return new PlanPreview(migration, steps, records, sampledRecords, bytes, seconds, warnings, notes, design);
+    }
+
     public PlanPreview withWarnings(List<Blocker> more) {
         List<Blocker> all = Stream.concat(warnings.stream(), more.stream()).toList();
         return new PlanPreview(

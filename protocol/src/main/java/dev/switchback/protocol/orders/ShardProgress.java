@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *     {@code step_failed} for an error that will not pass by itself
  * @param shadowReads absent until one has been made
  * @param lostCommits how many commits a move's new server has lost, since it was admitted, after the old store had taken them
+ * @param averagePerSecond as {@code recordsPerSecond}, over the pass so far. Zero while that is not known, or no work goes on.
  */
 public record ShardProgress(
         long totalRecords,
@@ -24,7 +25,8 @@ public record ShardProgress(
         @Nullable String slowed,
         @Nullable Blocker waiting,
         @Nullable ShadowFigures shadowReads,
-        long lostCommits) {
+        long lostCommits,
+        long averagePerSecond) {
 
     /** With no shadow reads or lost commits. */
     public ShardProgress(
@@ -35,7 +37,17 @@ public record ShardProgress(
             double writeP99Millis,
             @Nullable String slowed,
             @Nullable Blocker waiting) {
-        this(totalRecords, copiedRecords, verifiedRecords, recordsPerSecond, writeP99Millis, slowed, waiting, null, 0);
+        this(
+                totalRecords,
+                copiedRecords,
+                verifiedRecords,
+                recordsPerSecond,
+                writeP99Millis,
+                slowed,
+                waiting,
+                null,
+                0,
+                recordsPerSecond);
     }
 
     public ShardProgress with(@Nullable ShadowFigures reads, long lost) {
@@ -48,7 +60,8 @@ public record ShardProgress(
                 slowed,
                 waiting,
                 reads,
-                lost);
+                lost,
+                averagePerSecond);
     }
 
     public boolean waitsFor(String code) {

@@ -3,7 +3,6 @@ package dev.switchback.protocol.routing;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.spec.Placement;
 import dev.switchback.protocol.spec.Slicing;
-import java.math.BigInteger;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
@@ -87,9 +86,7 @@ public record DatabaseName(
         if (store.rule() == Placement.Rule.RANGES) {
             return share.of() != store.shards() || !meant.bounds().equals(store.bounds()) || shard == share.number();
         }
-        int stride = BigInteger.valueOf(share.of())
-                .gcd(BigInteger.valueOf(store.shards()))
-                .intValue();
+        int stride = Slicing.commonDivisor(share.of(), store.shards());
         return shard % stride == share.number() % stride;
     }
 

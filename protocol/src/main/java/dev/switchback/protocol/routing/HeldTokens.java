@@ -13,13 +13,21 @@ import java.util.stream.Stream;
 /**
  * The latest that a router has seen of each token, in any table, and every certificate that it has seen revoked. Recovered controllers may have forgotten a revocation, so it
  * posts this before it takes up their first table. The reply is the current {@link RoutingTable}.
+ *
+ * @param recalled the tokens that it knows only from an earlier run. They may have been revoked while it was stopped, so it confirms none.
  */
-public record HeldTokens(Past past, List<Token> tokens, List<String> revokedKeys) {
+public record HeldTokens(Past past, List<Token> tokens, List<String> revokedKeys, List<String> recalled) {
     public static final String PATH = "/v1/routers/tokens";
-    public static final HeldTokens NONE = new HeldTokens(new Past(Map.of(), null), List.of(), List.of());
+    public static final HeldTokens NONE = new HeldTokens(new Past(Map.of(), null), List.of(), List.of(), List.of());
 
     public HeldTokens {
         revokedKeys = Objects.requireNonNullElse(revokedKeys, List.of());
+        recalled = Objects.requireNonNullElse(recalled, List.of());
+    }
+
+    public HeldTokens afterARestart() {
+        return new HeldTokens(
+                past, tokens, revokedKeys, tokens.stream().map(Token::name).toList());
     }
 
     /** A table from an old backup takes nothing away, since a better backup may be restored next. */
@@ -45,6 +53,9 @@ public record HeldTokens(Past past, List<Token> tokens, List<String> revokedKeys
                 Stream.concat(revokedKeys.stream(), table.revokedKeys().stream())
                         .distinct()
                         .sorted()
+                        .toList(),
+                recalled.stream()
+                        .filter(name -> !offered.changedAt().containsKey(name))
                         .toList());
     }
 

@@ -7,8 +7,9 @@ import org.jspecify.annotations.Nullable;
  * The sessions that a router's SQL port has open for one dataset. A controller gets them from {@link #path}, with the cluster's token.
  *
  * @param incomplete a router did not answer in time, and may have more
+ * @param warming some of one router's are still getting ready for a cutover
  */
-public record PortSessions(List<Group> groups, boolean incomplete) {
+public record PortSessions(List<Group> groups, boolean incomplete, boolean warming) {
     public static final String PATH = "/v1/port/sessions";
     /** The anchor of a session that names a move's old store, and has changed rows there since cutover. */
     public static final String WRITES_WHAT_STAYS = "writes of tables that stay";
@@ -17,6 +18,10 @@ public record PortSessions(List<Group> groups, boolean incomplete) {
 
     public PortSessions(List<Group> groups) {
         this(groups, false);
+    }
+
+    public PortSessions(List<Group> groups, boolean incomplete) {
+        this(groups, incomplete, false);
     }
 
     /** With logins, the router tries each role's password on the move's new store, which may take seconds. */

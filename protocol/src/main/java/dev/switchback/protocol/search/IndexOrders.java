@@ -92,8 +92,14 @@ public record IndexOrders(
      *
      * @param verifyRound 1 at the start, and one more for each {@code verify} or {@code repair}
      * @param repair this round mends the differences, and tries the misfits again
+     * @param detached it is written only until searches are off it, and nothing about it may hold that up
      */
-    public record Attached(IndexLayout layout, boolean paused, Throttle throttle, long verifyRound, boolean repair) {
+    public record Attached(
+            IndexLayout layout, boolean paused, Throttle throttle, long verifyRound, boolean repair, boolean detached) {
+        public Attached(IndexLayout layout, boolean paused, Throttle throttle, long verifyRound, boolean repair) {
+            this(layout, paused, throttle, verifyRound, repair, false);
+        }
+
         public Attached withPaused(boolean next) {
             return new Attached(layout, next, throttle, verifyRound, repair);
         }

@@ -2,7 +2,6 @@ package dev.switchback.protocol.spec;
 
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.SliceId;
-import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
@@ -93,9 +92,12 @@ public record Slicing(
     public int stride() {
         return target == null || rule != target.rule() || rule == Placement.Rule.RANGES
                 ? 1
-                : BigInteger.valueOf(shards)
-                        .gcd(BigInteger.valueOf(target.shards()))
-                        .intValue();
+                : commonDivisor(shards, target.shards());
+    }
+
+    /** The greatest. A router works it out for each link at each change of the routes, where {@code BigInteger} took a fifth of its time. */
+    public static int commonDivisor(int one, int other) {
+        return other == 0 ? one : commonDivisor(other, one % other);
     }
 
     public SliceId sliceOf(List<String> key) {

@@ -45,9 +45,11 @@ final class Destinations {
     }
 
     boolean isShardOf(StoreSpec store, Destination.Server server) {
-        return store.shards().stream()
-                .map(url -> servers.computeIfAbsent(url, this::serverAt))
-                .anyMatch(server::overlaps);
+        return serversOf(store).anyMatch(server::overlaps);
+    }
+
+    Stream<Destination.Server> serversOf(StoreSpec store) {
+        return store.shards().stream().map(url -> servers.computeIfAbsent(url, this::serverAt));
     }
 
     /** A type that has been dropped stays, since a session may still know it by that number. */

@@ -11,11 +11,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a store's {@code enter} gives.
  *
+ * @param commitCheck the type that checks a lone read for standbys. An earlier release has none.
  * @param layout outside a move there is none
- * @param givesAlibis it has the functions for {@link StoreCalls#alibis}
+ * @param givesAlibis it has the functions for {@link StoreCalls#readChecks}
  * @param hasNeighbours another dataset has been in a move there.
  * @param notesNotifying it has the function for {@link StoreCalls#sealNotifying}
  * @param keepsNewTables it is a moving group's old store, and has the functions for {@link StoreCalls#aroundProcedure}
+ * @param namesRows it is that too, and has the functions for {@link StoreCalls#seenUnsettled}
  * @param containers the form of each array or composite among the user's types.
  * @param typeNumbers a digest of what {@link StoreCalls#typeNumbers} gives. Null if its types are shown by their own numbers.
  * @param gaps counts the lost commits that a new store has rolled forward
@@ -26,13 +28,17 @@ record GateEntry(
         String gate,
         @Nullable String latch,
         boolean checksEveryCommit,
+        boolean awaitsStandbys,
+        long commitCheck,
         @Nullable LayoutId layout,
         boolean old,
         boolean givesAlibis,
         boolean hasNeighbours,
         boolean notesNotifying,
         boolean keepsNewTables,
+        boolean namesRows,
         boolean firesInTurns,
+        boolean takesDeploys,
         @Nullable Map<Long, String> containers,
         @Nullable String typeNumbers,
         long gaps,
@@ -52,13 +58,17 @@ record GateEntry(
                 gate,
                 latch,
                 checksEveryCommit,
+                awaitsStandbys,
+                commitCheck,
                 layout,
                 old,
                 givesAlibis,
                 hasNeighbours,
                 notesNotifying,
                 keepsNewTables,
+                namesRows,
                 firesInTurns,
+                takesDeploys,
                 null,
                 typeNumbers,
                 gaps,

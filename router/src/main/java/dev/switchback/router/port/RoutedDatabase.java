@@ -20,7 +20,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One database name, which is looked up afresh each time, since a move that starts or ends numbers the links anew. */
@@ -33,7 +32,10 @@ record RoutedDatabase(DatabaseName name, RoutedDatabases.Shared shared) implemen
 
     private static final String NOT_NOW = "57P03";
     private static final long SHORTEST_PAUSE_MILLIS = 3;
-    private static final long LONGEST_PAUSE_MILLIS = 20;
+    private static final long PAUSE_MILLIS = 20;
+
+    /** In a handoff it answers once the link is open again. */
+    private static final long FOR_AN_AGENT_MILLIS = 300;
 
     @Override
     public String dataset() {
@@ -67,17 +69,19 @@ record RoutedDatabase(DatabaseName name, RoutedDatabases.Shared shared) implemen
     @Override
     public CompletableFuture<?> foundClosed(Destination tried) {
         DatasetRoutes routes = shared.cluster().routes().datasets().get(dataset());
-        CompletableFuture<?> news = routes == null || routes.slicing().target() == null
-                ? new CompletableFuture<>()
-                : shared.questions()
-                        .learnRoutes(
-                                newShardOf(routes, links(routes).getFirst()),
-                                links(routes).getFirst());
-        return news.thenCompose(_ -> leadsTo(tried)
-                        ? new CompletableFuture<>()
-                                .completeOnTimeout(true, SHORTEST_PAUSE_MILLIS, TimeUnit.MILLISECONDS)
-                        : CompletableFuture.completedFuture(true))
-                .completeOnTimeout(true, LONGEST_PAUSE_MILLIS, TimeUnit.MILLISECONDS);
+        if (routes == null || routes.slicing().target() == null) {
+            return pause(PAUSE_MILLIS);
+        }
+        int link = links(routes).getFirst();
+        return shared.questions()
+                .learnRoutes(newShardOf(routes, link), link)
+                .thenCompose(
+                        _ -> leadsTo(tried) ? pause(SHORTEST_PAUSE_MILLIS) : CompletableFuture.completedFuture(true))
+                .completeOnTimeout(true, FOR_AN_AGENT_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    private static CompletableFuture<Boolean> pause(long millis) {
+        return new CompletableFuture<Boolean>().completeOnTimeout(true, millis, TimeUnit.MILLISECONDS);
     }
 
     @Override
@@ -89,11 +93,7 @@ record RoutedDatabase(DatabaseName name, RoutedDatabases.Shared shared) implemen
                         .filter(layout -> !layout.abandoned())
                         .map(layout -> table.stores().get(layout.store()))
                         .filter(Objects::nonNull)
-                        .noneMatch(kept -> IntStream.range(0, kept.shards().size())
-                                .anyMatch(shard -> shared.destinations()
-                                        .of(dataset(), kept, shard)
-                                        .server()
-                                        .equals(store.server())));
+                        .noneMatch(kept -> shared.destinations().serversOf(kept).anyMatch(store.server()::equals));
     }
 
     @Override

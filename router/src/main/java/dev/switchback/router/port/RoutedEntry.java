@@ -4,6 +4,7 @@ import dev.switchback.protocol.data.PortRequest;
 import dev.switchback.protocol.data.SettleRequest;
 import dev.switchback.protocol.routing.DatabaseName;
 import dev.switchback.protocol.routing.TypeNumbering;
+import dev.switchback.router.sql.Deploys;
 import dev.switchback.router.sql.Destination;
 import dev.switchback.router.sql.Entry;
 import dev.switchback.router.sql.Neighbourhood;
@@ -12,20 +13,25 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A session's standing in the store that it has entered. */
 final class RoutedEntry implements Entry {
+    private static final int MOST_NAMED_ROWS = 3;
+
     private final String dataset;
     private final Neighbourhood neighbours;
     private final GateEntry admission;
     private final List<GateEntry.LinkState> mirrored;
     private final RoutedDatabases.Shared shared;
     private final String unsettledSql;
-    private final Alibis alibis;
+    private final List<String> seenUnsettled;
+    private final ReadChecks readChecks;
     private final String outwaitOrphansSql;
     private final String requireNoOrphansSql;
     private final String beforeCommitSql;
+    private final Standbys standbys;
     private final String sealSql;
     private final String pass;
     private final DatabaseName name;
@@ -61,10 +67,14 @@ final class RoutedEntry implements Entry {
         StoreCalls calls = new StoreCalls(dataset);
         List<Integer> links = mirrored.stream().map(GateEntry.LinkState::link).toList();
         this.unsettledSql = calls.unsettled(links);
-        this.alibis = admission.givesAlibis() ? calls.alibis(links) : Alibis.NONE;
+        this.seenUnsettled = IntStream.rangeClosed(0, admission.namesRows() ? MOST_NAMED_ROWS : -1)
+                .mapToObj(rows -> calls.seenUnsettled(links, rows))
+                .toList();
+        this.readChecks = admission.givesAlibis() ? calls.readChecks(links) : ReadChecks.NONE;
         this.outwaitOrphansSql = calls.outwaitOrphans(links);
         this.requireNoOrphansSql = calls.requireNoOrphans(links);
         this.beforeCommitSql = calls.beforeCommit();
+        this.standbys = new Standbys(admission.awaitsStandbys(), calls.awaitStandbys(), (int) admission.commitCheck());
         this.sealSql = calls.seal(admission.gaps());
         this.pass = pass;
         this.neighbours = new RoutedNeighbourhood(dataset, server, admission.hasNeighbours(), shared);
@@ -118,8 +128,8 @@ final class RoutedEntry implements Entry {
     }
 
     @Override
-    public CompletableFuture<?> settle(List<String> notes) {
-        return shared.settlements().ofWrites(notes, reads());
+    public CompletableFuture<?> settle(List<String> notes, boolean holdsNoRow) {
+        return shared.settlements().ofWrites(notes, reads(), holdsNoRow);
     }
 
     @Override
@@ -146,8 +156,18 @@ final class RoutedEntry implements Entry {
     }
 
     @Override
+    public Standbys standbys() {
+        return standbys;
+    }
+
+    @Override
     public String unsettledSql() {
         return unsettledSql;
+    }
+
+    @Override
+    public List<String> seenUnsettled() {
+        return seenUnsettled;
     }
 
     @Override
@@ -156,8 +176,8 @@ final class RoutedEntry implements Entry {
     }
 
     @Override
-    public Alibis alibis() {
-        return alibis;
+    public ReadChecks readChecks() {
+        return readChecks;
     }
 
     @Override
@@ -206,6 +226,13 @@ final class RoutedEntry implements Entry {
         return mayNotify && admission.notesNotifying()
                 ? new StoreCalls(dataset).sealNotifying(admission.gaps())
                 : sealSql;
+    }
+
+    @Override
+    public @Nullable Deploys deploys() {
+        return admission.takesDeploys() && mode() == Mode.NEW
+                ? new RoutedDeploys(shared.cluster(), dataset, mirrored.getFirst(), admission.gaps())
+                : null;
     }
 
     @Override

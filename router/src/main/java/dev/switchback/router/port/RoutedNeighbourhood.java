@@ -98,14 +98,14 @@ final class RoutedNeighbourhood implements Neighbourhood {
     }
 
     @Override
-    public CompletableFuture<Boolean> vouch(String text, boolean mayHaveReadAll) {
+    public CompletableFuture<Boolean> vouch(String text, Evidence evidence) {
         Read read = take(text);
-        if (mayHaveReadAll && !read.links().isEmpty()) {
+        if (evidence == Evidence.NONE && !read.links().isEmpty()) {
             return CompletableFuture.completedFuture(false);
         }
         List<SettleRequest> due = read.mirrors().entrySet().stream()
                 .filter(each -> each.getValue().unsettled()
-                        || (mayHaveReadAll && each.getValue().lags()))
+                        || (evidence != Evidence.LOCKS && each.getValue().lags()))
                 .flatMap(each -> each.getValue().links().stream()
                         .map(link -> link.settlingReads(
                                 each.getKey(), each.getValue().layout())))

@@ -48,7 +48,10 @@ public record SessionCensus(RoutedDatabases databases, Supplier<List<SessionFact
                 .toList();
         return CompletableFuture.allOf(groups.toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ -> new PortSessions(
-                        groups.stream().map(CompletableFuture::join).toList()));
+                        groups.stream().map(CompletableFuture::join).toList(),
+                        false,
+                        sessions.get().stream()
+                                .anyMatch(session -> session.dataset().equals(dataset) && session.warming())));
     }
 
     private CompletableFuture<Optional<String>> attempt(Login login) {

@@ -39,7 +39,8 @@ final class Settlements {
     /** The message of a store's {@code SB001}. It may be about another dataset than the session's, which a key or trigger has written. */
     private record Note(String dataset, SqlTicket ticket, long transaction) {}
 
-    private record Wait(String dataset, LayoutId layout, SqlTicket.Part part, boolean forWrites, boolean probe) {}
+    private record Wait(
+            String dataset, LayoutId layout, SqlTicket.Part part, boolean forWrites, boolean probe, boolean mayPass) {}
 
     Settlements(PortFleet cluster) {
         this.cluster = cluster;
@@ -58,12 +59,14 @@ final class Settlements {
     }
 
     /** @param reads those of the session's own links. One that a note names needs no second round. */
-    CompletableFuture<?> ofWrites(List<String> notes, List<SettleRequest> reads) {
+    CompletableFuture<?> ofWrites(List<String> notes, List<SettleRequest> reads, boolean mayPass) {
         return refusing(
                 "08007",
                 "the transaction has committed in one store, but may yet be lost: ",
                 CompletableFuture.completedFuture(notes).thenCompose(_ -> {
-                    List<SettleRequest> writes = requests(notes, false).toList();
+                    List<SettleRequest> writes = requests(notes, false)
+                            .map(each -> each.passing(mayPass))
+                            .toList();
                     List<LinkOf> written = writes.stream().map(LinkOf::new).toList();
                     return allOf(
                             Stream.concat(
@@ -147,11 +150,25 @@ final class Settlements {
         });
     }
 
-    /** A large statement takes as long to reach the other store as it takes, and those behind it wait too. */
+    /** A large statement takes as long to reach the other store as it takes, and those behind it wait too, unless they may pass. */
     private CompletableFuture<Void> settle(SettleRequest request, Backoff patience) {
         Wait wait = new Wait(
-                request.dataset(), request.layout(), request.part(), request.concernsWrites(), request.probe());
+                request.dataset(),
+                request.layout(),
+                request.part(),
+                request.concernsWrites(),
+                request.probe(),
+                request.mayPass());
         return calls.call(wait, () -> cluster.settle(request).thenAccept(_ -> {}))
+                .exceptionallyCompose(failure -> {
+                    if (!(causeOf(failure) instanceof ProblemException reply
+                            && hasCode(reply, SettleRequest.ALL_BUT))) {
+                        return CompletableFuture.failedFuture(failure);
+                    }
+                    return request.isAmong(reply.problem().detail())
+                            ? settle(request.passing(false), patience)
+                            : CompletableFuture.completedFuture(null);
+                })
                 .exceptionallyCompose(
                         failure -> hasCode(failure, SettleRequest.BACKLOG) && !request.probe() && !patience.isOver()
                                 ? settle(request, patience)

@@ -3,9 +3,13 @@ package dev.switchback.router.port;
 import dev.switchback.router.sql.Entry;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** The calls of a dataset's functions that the port makes in a client's session. The names of datasets and stores need no escaping. */
 record StoreCalls(String dataset) {
+    /** The client's, which a function of ours cannot see. */
+    private static final String SEARCH_PATH = "pg_catalog.current_setting('search_path')";
+
     String enter(String store, int shard) {
         return "SELECT * FROM " + function("enter('" + store + "', " + shard + ")");
     }
@@ -18,8 +22,23 @@ record StoreCalls(String dataset) {
         return ofLinks("unsettled", links);
     }
 
-    Entry.Alibis alibis(List<Integer> links) {
-        return new Entry.Alibis(
+    /** See {@link Entry#seenUnsettled}. */
+    String seenUnsettled(List<Integer> links, int namedRows) {
+        String inGeneral = onLinks("has_seen_unsettled", links);
+        if (namedRows == 0) {
+            return inGeneral;
+        }
+        String row = function(
+                "is_settled_row(" + arrayOf(links)
+                        + ", pg_catalog.to_regclass($%d), $%d, $%d, pg_catalog.string_to_array($%d, ','), $%d::pg_catalog.text::pg_catalog.bool)");
+        return IntStream.range(0, namedRows)
+                .map(place -> 5 * place)
+                .mapToObj(last -> row.formatted(last + 1, last + 2, last + 3, last + 4, last + 5))
+                .collect(Collectors.joining(" AND ", "CASE WHEN ", " THEN false ELSE " + inGeneral + " END"));
+    }
+
+    Entry.ReadChecks readChecks(List<Integer> links) {
+        return new Entry.ReadChecks(
                 onLinks("met_unsettled_table", links),
                 function("keep_spots()"),
                 onLinks("met_unsettled_row", links),
@@ -66,6 +85,30 @@ record StoreCalls(String dataset) {
                 + " sealed";
     }
 
+    String awaitStandbys() {
+        return "SELECT " + function("await_standbys()");
+    }
+
+    String beforeDefinition(long gaps) {
+        return "SELECT " + function("before_definition(" + gaps + ", " + SEARCH_PATH + ", $1, $2)");
+    }
+
+    String afterDefinition() {
+        return "SELECT " + function("after_definition($1)");
+    }
+
+    String sealDeploy() {
+        return "SELECT * FROM " + function("seal_deploy($1)");
+    }
+
+    String planIndex() {
+        return "SELECT * FROM " + function("plan_index(" + SEARCH_PATH + ", $1, $2)");
+    }
+
+    String inABlock() {
+        return "SELECT " + function("in_a_block(" + SEARCH_PATH + ", $1, $2)");
+    }
+
     String doubt(long transaction) {
         return "SELECT " + function("doubt(" + transaction + ")");
     }
@@ -83,7 +126,11 @@ record StoreCalls(String dataset) {
     }
 
     private String onLinks(String name, List<Integer> links) {
-        return function(links.stream().map(String::valueOf).collect(Collectors.joining(",", name + "('{", "}')")));
+        return function(name + "(" + arrayOf(links) + ")");
+    }
+
+    private static String arrayOf(List<Integer> links) {
+        return links.stream().map(String::valueOf).collect(Collectors.joining(",", "'{", "}'"));
     }
 
     private String function(String call) {

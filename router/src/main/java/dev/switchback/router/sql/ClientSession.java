@@ -8,6 +8,22 @@ import dev.switchback.pgwire.SqlState;
 import dev.switchback.pgwire.Wire;
 import dev.switchback.pgwire.WireException;
 import dev.switchback.protocol.routing.PortSessions;
+import dev.switchback.router.sql.handoff.Carried;
+import dev.switchback.router.sql.handoff.Prepared;
+import dev.switchback.router.sql.handoff.ServerSeat;
+import dev.switchback.router.sql.numbers.TypeNumbers;
+import dev.switchback.router.sql.text.SessionClues;
+import dev.switchback.router.sql.text.StatementCutter;
+import dev.switchback.router.sql.transaction.SessionParts;
+import dev.switchback.router.sql.transaction.Transaction;
+import dev.switchback.router.sql.wire.Buffers;
+import dev.switchback.router.sql.wire.ClientMessages;
+import dev.switchback.router.sql.wire.Loop;
+import dev.switchback.router.sql.wire.PortErrors;
+import dev.switchback.router.sql.wire.Replies;
+import dev.switchback.router.sql.wire.SessionMemory;
+import dev.switchback.router.sql.wire.StoreLogin;
+import dev.switchback.router.sql.wire.Upstream;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -121,7 +137,8 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Server
                         Wire.decoded(credentials.user()),
                         Wire.decoded(credentials.parameters().getOrDefault("application_name", "")),
                         client.remoteAddress() instanceof InetSocketAddress peer ? peer.getHostString() : "",
-                        conversation.writesWhatStays() ? PortSessions.WRITES_WHAT_STAYS : carried.anchor()))
+                        conversation.writesWhatStays() ? PortSessions.WRITES_WHAT_STAYS : carried.anchor(),
+                        seat.isWarming()))
                 : Optional.empty();
     }
 
@@ -140,7 +157,7 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Server
             conversation.advance();
         }
         Transaction transaction = conversation.transactions().current();
-        if (!client.isActive() && (transaction == null || !transaction.isHeld)) {
+        if (!client.isActive() && (transaction == null || !transaction.stage.isHeld())) {
             close(null);
         } else if (stopping && isIdle() && !conversation.transactions().block().isOpen()) {
             closeOnceAllIsSent();
@@ -219,6 +236,7 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Server
 
     @Override
     public void entered(Upstream server, Entry entry) {
+        server.awaitsStandbys = entry.standbys().areAwaited();
         mayHaveMissedNotifications |= carried.listens() && lostCommits != null && entry.lostCommits() > lostCommits;
         lostCommits = entry.mode() == Entry.Mode.NEW ? entry.lostCommits() : null;
     }
@@ -244,10 +262,14 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Server
 
     /** From any thread. */
     void routesChanged() {
-        loop.soon(this::takeRoutes);
+        loop.soon(this::takeRoutesIfChanged);
     }
 
-    private void takeRoutes() {
+    /** A handoff of many links changes them once for each. */
+    private void takeRoutesIfChanged() {
+        if (routeChangesTaken == sessions.routeChanges()) {
+            return;
+        }
         routeChangesTaken = sessions.routeChanges();
         seat.routesChanged();
         follow(false);
@@ -316,6 +338,7 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Server
                 if (afresh || !seat.hasSpareAt(other)) {
                     seat.expect(other, failure -> outcome.complete(failure.map(Diagnostic::message)));
                 } else {
+                    seat.warmSpare();
                     outcome.complete(Optional.empty());
                 }
             } catch (SqlRefusal unusable) {
@@ -371,9 +394,7 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Server
             loop.run(() -> {
                 inbox.add((ByteBuf) message);
                 // The loop reads its sockets ahead of its tasks, so the news may still be in its queue.
-                if (routeChangesTaken != sessions.routeChanges()) {
-                    takeRoutes();
-                }
+                takeRoutesIfChanged();
             });
         }
     }

@@ -5,6 +5,8 @@ import dev.switchback.pgwire.Credentials;
 import dev.switchback.pgwire.SqlState;
 import dev.switchback.pgwire.Wire;
 import dev.switchback.pgwire.WireException;
+import dev.switchback.router.sql.wire.Endpoints;
+import dev.switchback.router.sql.wire.PortErrors;
 import io.netty.channel.Channel;
 import java.security.SecureRandom;
 import java.util.Collection;

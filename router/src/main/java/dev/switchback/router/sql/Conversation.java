@@ -7,8 +7,28 @@ import dev.switchback.pgwire.Part;
 import dev.switchback.pgwire.SqlState;
 import dev.switchback.pgwire.Wire;
 import dev.switchback.pgwire.WireException;
-import dev.switchback.router.sql.Statement.Kind;
-import dev.switchback.router.sql.Transaction.Stage;
+import dev.switchback.router.sql.handoff.Carried;
+import dev.switchback.router.sql.handoff.KeptStatement;
+import dev.switchback.router.sql.handoff.Prepared;
+import dev.switchback.router.sql.handoff.ServerSeat;
+import dev.switchback.router.sql.numbers.TypeNumbers;
+import dev.switchback.router.sql.text.Statement;
+import dev.switchback.router.sql.text.Statement.Kind;
+import dev.switchback.router.sql.transaction.CommitSearch;
+import dev.switchback.router.sql.transaction.Deploy;
+import dev.switchback.router.sql.transaction.EarlyRows;
+import dev.switchback.router.sql.transaction.OtherCopies;
+import dev.switchback.router.sql.transaction.SessionParts;
+import dev.switchback.router.sql.transaction.SyntaxCheck;
+import dev.switchback.router.sql.transaction.Transaction;
+import dev.switchback.router.sql.transaction.Transaction.Stage;
+import dev.switchback.router.sql.transaction.Transactions;
+import dev.switchback.router.sql.wire.ClientMessages;
+import dev.switchback.router.sql.wire.Loop;
+import dev.switchback.router.sql.wire.Message;
+import dev.switchback.router.sql.wire.PortErrors;
+import dev.switchback.router.sql.wire.Replies;
+import dev.switchback.router.sql.wire.Upstream;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -117,6 +137,13 @@ final class Conversation implements Transactions.Host {
     /** Sends replies before their request has ended. */
     private void show() {
         Transaction transaction = transactions.current();
+        if (transaction != null && OtherCopies.hasUncheckedError(transaction)) {
+            // Otherwise the request's end is under way, and checks it.
+            if (!paused && !inbox.isMidMessage()) {
+                transactions.checkError(transaction, this::resumeEagerly);
+            }
+            return;
+        }
         if (transaction != null && OtherCopies.hasUncheckedRows(transaction)) {
             replies.holdForChecks();
             if (!(eager || replies.isFull())
@@ -147,7 +174,7 @@ final class Conversation implements Transactions.Host {
         if (!paused && !inbox.isMidMessage() && !replies.isMidMessage()) {
             transactions.refuseUncleared(transaction, refusal, this::resume);
         } else if (!paused || copying || replies.isFull()) {
-            close(transaction.stage == Stage.OPEN ? refusal : PortErrors.unknownOutcome(refusal.message()));
+            close(transaction.stage.isUncommitted() ? refusal : PortErrors.unknownOutcome(refusal.message()));
         }
     }
 
@@ -241,10 +268,7 @@ final class Conversation implements Transactions.Host {
         if (transaction != null && transactions.hasOnlyPrepared()) {
             // asyncpg sends no Sync until the statement is used, which may be never.
             pause();
-            transactions.rollBack(transaction, () -> {
-                eager = true;
-                resume();
-            });
+            transactions.rollBack(transaction, this::resumeEagerly);
             return;
         }
         if (transaction == null) {
@@ -254,10 +278,12 @@ final class Conversation implements Transactions.Host {
         transaction.server.hurry();
         pause();
         eager = false;
-        transactions.checkNeighbours(transaction, () -> {
-            eager = true;
-            resume();
-        });
+        transactions.checkNeighbours(transaction, this::resumeEagerly);
+    }
+
+    private void resumeEagerly() {
+        eager = true;
+        resume();
     }
 
     /** What is too large to keep cannot be sent again, so it is not sent before the gate has been passed. */
@@ -316,22 +342,49 @@ final class Conversation implements Transactions.Host {
             });
         } else if (transactions.awaitsDefaultModes(server, entry)) {
             inbox.giveBack(message);
-        } else {
+        } else if (!isCutAtDefinitions(message, statement, entry)) {
             Transaction transaction = transactions.openFor(statement, message.isOnlyPiece(), server, entry);
+            Deploy deploy = transactions.deployFor(statement, transaction);
             if (waitsAtGate(message)
                     || waitsForStatement(message, statement, transaction)
-                    || waitsToBePlaced(message, statement, transaction)) {
+                    || waitsToBePlaced(message, statement, transaction)
+                    || (deploy != null && waitsToBeAnnounced(message, deploy))) {
                 inbox.giveBack(message);
                 return;
             }
+            if (runs && deploy != null && deploy.runsInstead()) {
+                accept(message, false);
+                transaction.work.noteBound();
+                return;
+            }
             accept(message, true);
-            transaction.hasBound |= runs || message.type() == Frontend.BIND;
+            if (runs || message.type() == Frontend.BIND) {
+                transaction.work.noteBound();
+            }
             keepText(message, statement, transaction);
+            transaction.namedRows.note(message, prepared);
             prepared.forward(message, statement, transaction);
+            if (runs && deploy != null) {
+                deploy.follow();
+            }
             if (runs) {
                 sent(message, statement, transaction);
             }
         }
+    }
+
+    private boolean isCutAtDefinitions(Message message, Statement statement, Entry entry) {
+        return statement.defines()
+                && message.piece() != null
+                && entry.deploys() != null
+                && inbox.cutsAtDefinitions(message);
+    }
+
+    private boolean waitsToBeAnnounced(Message message, Deploy deploy) {
+        boolean isBind = message.type() == Frontend.BIND;
+        CharSequence text = isBind || message.type() == Frontend.QUERY ? prepared.textOf(message) : null;
+        return text != null
+                && deploy.awaits(message, text, (isBind || message.isOnlyPiece()) && transactions.hasOnlyPrepared());
     }
 
     private boolean waitsToBePlaced(Message message, Statement statement, Transaction transaction) {
@@ -409,22 +462,10 @@ final class Conversation implements Transactions.Host {
     private void sent(Message message, Statement statement, Transaction transaction) {
         Kind kind = statement.kind();
         Upstream server = transaction.server;
-        transaction.hasRun |= kind.mayTouchRows();
-        transaction.hasUncheckedReads |= kind.mayTouchRows();
-        transaction.mayNotify = carried.clues().notifies();
-        transaction.mayDeclineRows = carried.clues().hasConditionalUpsert();
-        transaction.mayHaveLocked |= carried.clues().mayLock() || kind == Kind.OTHER;
-        transaction.mayHaveMissedRows |= kind.mayTouchRows();
-        transaction.ranMoreThanQueries |= kind != Kind.READ || statement.callsFunction();
-        transaction.hasSnapshot |=
-                kind.takesSnapshot() || kind == Kind.COPY || (kind == Kind.OTHER && statement.callsFunction());
-        transaction.mayHaveRunDdl |= kind == Kind.OTHER;
-        transaction.showsRows |= kind == Kind.READ || (kind == Kind.WRITE && transaction.mayHaveRunDdl);
-        transaction.mayHaveWritten |= kind != Kind.READ && kind.mayTouchRows();
-        transaction.clearsFirst |= statement.callsFunction();
-        transaction.changesSession |= carried.isChangedBy(statement);
-        server.hasOwnSettings |= transaction.changesSession;
-        server.readsCommitted &= !transaction.changesSession;
+        transaction.work.note(statement, carried.clues(), carried.isChangedBy(statement));
+        transaction.savepoints.noteSent(statement.savepoints());
+        server.hasOwnSettings |= transaction.work.changesSession();
+        server.readsCommitted &= !transaction.work.changesSession();
         if (kind.mayTouchRows()) {
             transaction.clearance.noteSent(kind == Kind.READ || transaction.stage == Stage.BARE);
         }
@@ -445,7 +486,7 @@ final class Conversation implements Transactions.Host {
         Transaction transaction = transactions.current();
         switch (reply.type()) {
             case Backend.NOTICE -> {
-                if (transaction != null && transaction.take(Diagnostic.read(reply.body()))) {
+                if (transaction != null && transaction.notes.take(Diagnostic.read(reply.body()))) {
                     return;
                 }
                 hasNotice = true;
@@ -454,8 +495,8 @@ final class Conversation implements Transactions.Host {
                 types.toClient(reply.type(), reply.body());
             }
             case Backend.DATA_ROW, Backend.COPY_DATA, Backend.FUNCTION_RESULT -> {
-                if (!midResult && transaction != null && transaction.hasRun) {
-                    transaction.hasUncheckedRows = true;
+                if (!midResult && transaction != null && transaction.work.hasRun()) {
+                    transaction.work.noteRows();
                     transaction.clearance.noteResult();
                 }
                 midResult = true;
@@ -472,18 +513,21 @@ final class Conversation implements Transactions.Host {
 
     private void completed(Part reply, @Nullable Transaction transaction) {
         String tag = reply.type() == Backend.COMMAND_COMPLETE ? Wire.readText(reply.body()) : "";
-        if (transaction != null
-                && transaction.entry.isLeftBehind()
-                && CHANGED_ROWS.matcher(tag).matches()) {
-            writesWhatStays = true;
+        if (transaction != null) {
+            transaction.savepoints.noteCompleted(tag);
+            if (transaction.entry.mode() != Entry.Mode.ALONE
+                    && CHANGED_ROWS.matcher(tag).matches()) {
+                transaction.work.noteChangedRows();
+                writesWhatStays = writesWhatStays || transaction.entry.isLeftBehind();
+            }
         }
         if (tag.equals("DISCARD ALL")) {
             carried.clues().noteAllDiscarded();
         }
-        if (transaction != null && !midResult && transaction.hasRun) {
+        if (transaction != null && !midResult && transaction.work.hasRun()) {
             // That there is no row tells as much as a row does.
             if (tag.equals("SELECT 0") || tag.equals("FETCH 0")) {
-                transaction.hasUncheckedRows = true;
+                transaction.work.noteRows();
                 transaction.clearance.noteResult();
             } else {
                 transaction.clearance.noteCount();
@@ -498,8 +542,11 @@ final class Conversation implements Transactions.Host {
         endResult();
         if (!transactions.takes(error)) {
             Transaction transaction = transactions.current();
-            if (transaction != null && transaction.hasRun) {
-                OtherCopies.withholdAfterError(transaction, replies);
+            if (transaction != null) {
+                transaction.savepoints.noteFailed();
+            }
+            if (transaction != null && transaction.work.hasRun()) {
+                OtherCopies.noteError(transaction, replies, error);
                 transaction.clearance.noteResult();
             }
             report(error);

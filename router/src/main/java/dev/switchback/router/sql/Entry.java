@@ -55,8 +55,9 @@ public interface Entry {
      * After a commit for which the server raised {@code SB001}. Completes once every copy has it.
      *
      * @param notes the message of each such notice
+     * @param holdsNoRow none waits to be shown, so it need not wait for another's large transaction
      */
-    CompletableFuture<?> settle(List<String> notes);
+    CompletableFuture<?> settle(List<String> notes, boolean holdsNoRow);
 
     /** Before a commit for which there are such notes. It refuses one that could not be settled now, and so spares an unknown outcome. */
     CompletableFuture<?> mayCommit(List<String> notes);
@@ -88,11 +89,32 @@ public interface Entry {
      */
     String doubtSql(long transactionId);
 
+    Standbys standbys();
+
+    /**
+     * How to wait for the server's synchronous standbys.
+     *
+     * @param areAwaited the session's commits did so when it entered
+     * @param awaitSql has its transaction's commit do so, though it has written nothing
+     * @param checkingType a domain over {@code boolean}, whose check does the same if any standby is named, or 0. As a parameter of a
+     *     COMMIT it needs no statement of its own.
+     */
+    record Standbys(boolean areAwaited, String awaitSql, int checkingType) {}
+
     /**
      * In {@link Mode#OLD}: gives one boolean, false if nothing that the session has read so far can be unsettled. It runs after
      * the client's query, in its transaction or just after it, and must never fail or wait.
      */
     String unsettledSql();
+
+    /**
+     * Expressions that tell the same more closely, but only inside the transaction. There are none where the store cannot. The nth is for
+     * one that has read only n rows, each by a statement that names it. It takes five texts for each: the table, the column and the value
+     * that pick the row, all the statements' names with commas between them, and whether one wrote.
+     */
+    default List<String> seenUnsettled() {
+        return List.of();
+    }
 
     /**
      * In {@link Mode#OLD}: true once all that had committed before this call has settled, and false if the new store is down.
@@ -102,7 +124,7 @@ public interface Entry {
     CompletableFuture<Boolean> settleReads(boolean insists);
 
     /** In {@link Mode#OLD}: how to tell that a read needs no settling. */
-    Alibis alibis();
+    ReadChecks readChecks();
 
     /**
      * Four expressions. Each is true where the store has an earlier release's functions.
@@ -112,8 +134,8 @@ public interface Entry {
      * @param metRow in the next transaction, which must be serializable too: false if that was no unsettled record
      * @param mayHaveEffect false if the SQL in {@code $1} does nothing but read, so that a second run would not show
      */
-    record Alibis(String metTable, String keepSpots, String metRow, String mayHaveEffect) {
-        public static final Alibis NONE = new Alibis("true", "true", "true", "$1::pg_catalog.text IS NOT NULL");
+    record ReadChecks(String metTable, String keepSpots, String metRow, String mayHaveEffect) {
+        public static final ReadChecks NONE = new ReadChecks("true", "true", "true", "$1::pg_catalog.text IS NOT NULL");
     }
 
     /** In {@link Mode#NEW}: ends once a read would show what became of each transaction that is sealed now. */
@@ -139,12 +161,25 @@ public interface Entry {
     /** That statement's one parameter. It is a secret, and a client can read the text of its session's statements. */
     String sealPass();
 
+    /** Null unless it is a new store whose schema may change. */
+    default @Nullable Deploys deploys() {
+        return null;
+    }
+
     /** Null if the transaction has nothing to land, and may simply commit. */
     @Nullable
     Sealed sealed(List<byte @Nullable []> row);
 
     /** A transaction of the new store's that waits for the old store's word. */
     interface Sealed {
+        /** Whether it is only a part of a large transaction, and nothing is sealed yet. Once it has landed, the seal gives the next. */
+        default boolean precedesOthers() {
+            return false;
+        }
+
+        /** Tells the last part how many have gone before it. */
+        default void follow(int earlierParts) {}
+
         /** The name under which it must be prepared before it lands, or null if it is held open. */
         @Nullable
         String prepareAs();

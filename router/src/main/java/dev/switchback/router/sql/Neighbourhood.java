@@ -18,10 +18,15 @@ public interface Neighbourhood {
     /** Whether that text says that it is. */
     boolean hasCopy(String read);
 
-    /**
-     * True once all that the text names has settled, or has been vouched for.
-     *
-     * @param mayHaveReadAll the store could not see what was read, since that was in earlier transactions
-     */
-    CompletableFuture<Boolean> vouch(String read, boolean mayHaveReadAll);
+    /** By what the store could tell which tables were read. */
+    enum Evidence {
+        LOCKS,
+        /** After an error. They miss a parallel worker's scans, and only a new store's sessions are kept from having any. */
+        COUNTS,
+        /** The reads were in earlier transactions. */
+        NONE
+    }
+
+    /** True once all that the text names has settled, or has been vouched for. */
+    CompletableFuture<Boolean> vouch(String read, Evidence evidence);
 }

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param database the name that the client asked for
  * @param anchor what it holds that cannot follow a handoff, such as "a LISTEN"
+ * @param warming its connection to the store that a cutover would lead to is being got ready
  */
 public record SessionFacts(
         String dataset,
@@ -14,4 +15,5 @@ public record SessionFacts(
         String role,
         String application,
         String clientAddress,
-        @Nullable String anchor) {}
+        @Nullable String anchor,
+        boolean warming) {}

@@ -9,7 +9,7 @@ import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 
 /** What the port counts. */
-final class SqlMetrics {
+public final class SqlMetrics {
     private final MeterRegistry registry;
     private final List<Counter> transactionsByMode;
     private final Counter resent;
@@ -27,12 +27,13 @@ final class SqlMetrics {
         this.waits = registry.timer("switchback.router.sql.store.waits");
     }
 
-    @SuppressWarnings("EnumOrdinal") // The list is made from the same enum.
+    @SuppressWarnings("EnumOrdinal")
+    public // The list is made from the same enum.
     void countTransaction(Entry.Mode mode) {
         transactionsByMode.get(mode.ordinal()).increment();
     }
 
-    void countResent() {
+    public void countResent() {
         resent.increment();
     }
 

@@ -29,8 +29,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A router's PostgreSQL port. */
 public final class SqlPort {
-    /** Each relays some 20,000 round trips a second, nearly all of it system calls. One starts with its first session. */
-    private static final int EVENT_LOOPS = 8;
+    /** A local fleet tells Java of two cores, to save memory, and the port of all. */
+    private static final int CORES =
+            Integer.getInteger("switchback.cores", Runtime.getRuntime().availableProcessors());
+
+    /** Too few make sessions queue, and too many are each woken for one message. One starts with its first session. */
+    private static final int EVENT_LOOPS = Math.clamp(CORES / 2, 2, 16);
 
     private static final Duration DRAIN_POLL = Duration.ofMillis(5);
     private static final Duration SPARES_PATIENCE = Duration.ofMillis(150);
@@ -64,7 +68,7 @@ public final class SqlPort {
             MeterRegistry registry) {
         ClientSessions sessions =
                 new ClientSessions(databases, options.passwords(), room, roster, new SqlMetrics(registry));
-        Doorway doorway = new Doorway(sessions, tls == null ? null : serving(tls));
+        LoginLimiter loginLimiter = new LoginLimiter(sessions, tls == null ? null : serving(tls));
         EventLoopGroup loops = new MultiThreadIoEventLoopGroup(
                 EVENT_LOOPS, new DefaultThreadFactory("sql", true), NioIoHandler.newFactory());
         ChannelFuture bound = new ServerBootstrap()
@@ -72,7 +76,7 @@ public final class SqlPort {
                 .channel(NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
-                .childHandler(doorway)
+                .childHandler(loginLimiter)
                 .bind(options.listen())
                 .awaitUninterruptibly();
         if (!bound.isSuccess()) {

@@ -3,6 +3,15 @@ package dev.switchback.router.sql;
 import dev.switchback.pgwire.Backend;
 import dev.switchback.pgwire.Frontend;
 import dev.switchback.pgwire.Wire;
+import dev.switchback.router.sql.handoff.Prepared;
+import dev.switchback.router.sql.text.Statement;
+import dev.switchback.router.sql.transaction.Block;
+import dev.switchback.router.sql.transaction.Transaction;
+import dev.switchback.router.sql.transaction.Transactions;
+import dev.switchback.router.sql.wire.Message;
+import dev.switchback.router.sql.wire.PortErrors;
+import dev.switchback.router.sql.wire.Replies;
+import dev.switchback.router.sql.wire.Upstream;
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Json;
+import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.access.Token;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.PortRequest;
@@ -107,10 +108,12 @@ class RoutedDatabasesTest {
     void aSessionAsksAboutOtherCopiesUntilItsStoreKnowsOfNone() {
         Neighbourhood neighbours = enter("orders.0of2", true, true).neighbours();
         assertThat(neighbours.readSql()).contains("copies_read('{}')");
-        neighbours.vouch("{\"links\": {\"left\": []}}", false).join();
+        neighbours
+                .vouch("{\"links\": {\"left\": []}}", Neighbourhood.Evidence.LOCKS)
+                .join();
         assertThat(neighbours.readSql()).isNotNull();
         assertThat(neighbours.mayHaveCopy()).isTrue();
-        neighbours.vouch("{\"links\": {}}", false).join();
+        neighbours.vouch("{\"links\": {}}", Neighbourhood.Evidence.LOCKS).join();
         assertThat(neighbours.readSql()).isNull();
         assertThat(neighbours.mayHaveCopy()).isFalse();
     }
@@ -120,7 +123,7 @@ class RoutedDatabasesTest {
     void itAsksWhileAnyMoveStartsAndAgainAtEachStepAndAtTheEnd() {
         cluster.epoch = new Epoch(1);
         Neighbourhood neighbours = neighboursAt("another-name");
-        neighbours.vouch("{\"links\": {}}", false).join();
+        neighbours.vouch("{\"links\": {}}", Neighbourhood.Evidence.LOCKS).join();
         assertThat(neighbours.readSql()).isNotNull();
 
         for (Runnable step : List.<Runnable>of(
@@ -130,7 +133,7 @@ class RoutedDatabasesTest {
             step.run();
             cluster.watchers.forEach(Runnable::run);
             assertThat(neighbours.readSql()).isNotNull();
-            neighbours.vouch("{\"links\": {}}", false).join();
+            neighbours.vouch("{\"links\": {}}", Neighbourhood.Evidence.LOCKS).join();
             assertThat(neighbours.readSql()).isNull();
         }
     }
@@ -142,17 +145,18 @@ class RoutedDatabasesTest {
                 {"links": {}, "mirrors": {"orders": {"layout": 1, "links": [{"link": 0, "epochs": [5]}], "lags": true, "unsettled": %s}}}""";
         assertThat(neighbours.readSql()).contains("copies_read('{\"orders\"}')");
         assertThat(neighbours.mayHaveCopy()).isFalse();
-        assertThat(neighbours.vouch(read.formatted(false), false)).isCompletedWithValue(true);
+        assertThat(neighbours.vouch(read.formatted(false), Neighbourhood.Evidence.LOCKS))
+                .isCompletedWithValue(true);
 
-        CompletableFuture<Boolean> settled = neighbours.vouch(read.formatted(true), false);
+        CompletableFuture<Boolean> settled = neighbours.vouch(read.formatted(true), Neighbourhood.Evidence.LOCKS);
         assertThat(settled).isNotDone();
         assertThat(((SettleRequest) cluster.serve()).dataset()).isEqualTo("orders");
         assertThat(settled).isCompletedWithValue(true);
 
-        assertThat(neighbours.vouch(read.formatted(false).replace("true", "false"), true))
+        assertThat(neighbours.vouch(read.formatted(false).replace("true", "false"), Neighbourhood.Evidence.NONE))
                 .as("a procedure that commits, while the new store lacks nothing")
                 .isCompletedWithValue(true);
-        CompletableFuture<Boolean> refused = neighbours.vouch(read.formatted(false), true);
+        CompletableFuture<Boolean> refused = neighbours.vouch(read.formatted(false), Neighbourhood.Evidence.NONE);
         cluster.fail(409, SettleRequest.MIRROR_DOWN);
         assertThat(refusalOf(refused)).isEqualTo("40001");
     }
@@ -188,7 +192,7 @@ class RoutedDatabasesTest {
 
     @Test
     void aWriteWaitsOutABacklogAndAlsoForWhatItRead() {
-        CompletableFuture<?> settled = enter("orders.0of2", true, true).settle(List.of(note("payroll")));
+        CompletableFuture<?> settled = enter("orders.0of2", true, true).settle(List.of(note("payroll")), false);
 
         cluster.fail(503, SettleRequest.BACKLOG);
 
@@ -199,12 +203,32 @@ class RoutedDatabasesTest {
     }
 
     @Test
+    void aWritePassesAnothersLargeTransactionButNotItself() {
+        Entry entry = enter("orders.0of2", true, true);
+        CompletableFuture<?> small = entry.settle(List.of(note("orders")), true);
+        FakeCluster.Call call = cluster.calls.removeFirst();
+        long own = ((SettleRequest) call.request()).transaction();
+        call.reply().completeExceptionally(new ProblemException(409, SettleRequest.ALL_BUT, own + "0,1" + own));
+        assertThat(small).isCompleted();
+
+        CompletableFuture<?> large = entry.settle(List.of(note("orders")), true);
+        cluster.calls
+                .removeFirst()
+                .reply()
+                .completeExceptionally(new ProblemException(409, SettleRequest.ALL_BUT, "1," + own));
+
+        assertThat(large).isNotDone();
+        assertThat(cluster.serve()).hasFieldOrPropertyWithValue("mayPass", false);
+        assertThat(large).isCompleted();
+    }
+
+    @Test
     void afterOneUnknownOutcomeTheNextWriteIsRefusedBeforeItCommits() {
         Entry entry = enter("orders.0of2", true, true);
         List<String> notes = List.of(note("orders"));
         assertThat(entry.mayCommit(notes)).isCompleted();
 
-        CompletableFuture<?> first = entry.settle(notes);
+        CompletableFuture<?> first = entry.settle(notes, false);
         cluster.fail(503, "mirror_unavailable");
         CompletableFuture<?> second = entry.mayCommit(notes);
         cluster.fail(503, "mirror_unavailable");
@@ -221,7 +245,7 @@ class RoutedDatabasesTest {
     void aFailureRefusesNoWriteOfALaterEpoch() {
         Entry entry = enter("orders.0of2", true, true);
         List<String> notes = List.of(note("orders"));
-        var _ = entry.settle(notes);
+        var _ = entry.settle(notes, false);
         cluster.fail(503, "mirror_unavailable");
 
         cluster.epoch = new Epoch(6);
@@ -301,11 +325,15 @@ class RoutedDatabasesTest {
                 "gate",
                 null,
                 false,
+                false,
+                0,
                 old ? OLD : NEW,
                 old,
                 true,
                 true,
                 true,
+                false,
+                false,
                 false,
                 false,
                 Map.of(),

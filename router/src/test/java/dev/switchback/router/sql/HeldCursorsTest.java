@@ -2,6 +2,7 @@ package dev.switchback.router.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.router.sql.handoff.HeldCursors;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -192,6 +192,22 @@ class HolderTest extends PortFixture {
     }
 
     @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            INSERT INTO notes VALUES (1) | DELETE FROM notes              | C:DELETE 1 Z:T
+            INSERT INTO notes VALUES (1) | DELETE FROM notes RETURNING id | E:22012 Z:E
+            INSERT INTO notes VALUES (1) | DELETE FROM notes; TABLE notes | E:22012 Z:E
+            DELETE FROM notes            | DELETE FROM notes              | E:22012 Z:E
+            """)
+    void onlyAWritersFurtherPlainWritesLeaveOrphansToItsSeal(String first, String next, String reply) {
+        try (RawClient client = client()) {
+            client.ask("BEGIN; " + first);
+            router.outwaitOrphansSql = "SELECT 1 / 0";
+
+            assertThat(client.ask(next)).isEqualTo(reply);
+        }
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"SELECT 2", "SELECT 2; COMMIT"})
     void aQueryThatTheServerSkipsAfterAFailedStatementOfOursIsAnswered(String sql) {
         try (RawClient client = client()) {

@@ -247,6 +247,18 @@ class LikeAServerTest extends PortFixture {
         assertThat(store.ids()).containsExactly("2");
     }
 
+    @Test
+    void onlyAWriteThatHoldsNoRowMayPassALargeTransaction() {
+        store.turn("OLD");
+        try (RawClient writer = client()) {
+            writer.ask("INSERT INTO notes VALUES (1)");
+            assertThat(router.lastHeldNoRow).isTrue();
+
+            writer.ask("INSERT INTO notes VALUES (2) RETURNING id");
+            assertThat(router.lastHeldNoRow).isFalse();
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"SB001", "SB777"})
     void anApplicationsNoticeMayHaveACodeOfOurClass(String code) {

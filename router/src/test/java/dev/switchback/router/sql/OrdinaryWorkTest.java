@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.routing.PortSessions;
+import dev.switchback.router.sql.numbers.TableNumbers;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;

@@ -90,6 +90,74 @@ class OtherCopiesTest extends PortFixture {
         }
     }
 
+    /** As the real one, this goes by the counts of scans too, which outlast an error. */
+    private void tellByCounts() {
+        store.execute("""
+                CREATE FUNCTION copies_counted() RETURNS text LANGUAGE plpgsql AS $$ BEGIN
+                  PERFORM pg_stat_force_next_flush();
+                  IF pg_stat_get_xact_numscans('copied'::regclass) > 0 THEN RAISE SQLSTATE 'SB421'; END IF;
+                  RETURN '';
+                END $$""");
+        router.copiesReadSql = "SELECT copies_counted()";
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ALONE", "OLD", "NEW"})
+    void norInAnError(String mode) {
+        tellByCounts();
+        store.turn(mode);
+        String failing = "SELECT pay::int FROM copied";
+        try (RawClient client = client()) {
+            for (String before : new String[] {"", "BEGIN;", "BEGIN; SAVEPOINT a; SELECT 1;"}) {
+                String status = before.isEmpty() ? "Z:I" : "Z:E";
+                assertThat(client.ask(before + failing)).as(before).endsWith("E:SB421 " + status);
+                client.ask("ROLLBACK");
+                assertThat(client.ask(before + failing + "; COMMIT")).as(before).endsWith("E:SB421 " + status);
+                client.ask("ROLLBACK");
+
+                client.ask(before);
+                assertThat(client.send(RawClient.run(failing).andThen(RawClient.FLUSH))
+                                .readUntil('E'))
+                        .endsWith("E:SB421");
+                assertThat(client.send(RawClient.SYNC).read()).isEqualTo(status);
+                client.ask("ROLLBACK");
+            }
+        }
+    }
+
+    @Test
+    void anErrorOfTheSessionsOwnIsShownAndUndoesNoMoreThanItWould() {
+        tellByCounts();
+        try (RawClient client = client()) {
+            client.ask("""
+                    BEGIN; INSERT INTO notes VALUES (1); SAVEPOINT a; INSERT INTO notes VALUES (2); SAVEPOINT "B b";
+                    SAVEPOINT a; SAVEPOINT c; ROLLBACK TO a; RELEASE SAVEPOINT a""");
+            assertThat(client.ask("INSERT INTO notes VALUES (3), (1); SAVEPOINT skipped"))
+                    .isEqualTo("E:23505 Z:E");
+            assertThat(client.ask("SELECT")).isEqualTo("E:25P02 Z:E");
+            client.ask("ROLLBACK TO \"B b\"");
+            assertThat(client.ask("INSERT INTO notes VALUES (2)")).isEqualTo("E:23505 Z:E");
+            assertThat(client.ask("ROLLBACK TO \"B b\"; COMMIT")).endsWith("C:COMMIT Z:I");
+
+            assertThat(client.ask("BEGIN; INSERT INTO notes VALUES (4), (1)")).endsWith("E:23505 Z:E");
+            assertThat(client.ask("COMMIT")).isEqualTo("C:ROLLBACK Z:I");
+        }
+        assertThat(store.ids()).containsExactly("1", "2");
+    }
+
+    @Test
+    void anErrorWaitsUntilTheNeighboursWritesHaveSettled() throws InterruptedException {
+        try (RawClient client = client()) {
+            router.hold("vouchForCopies");
+            client.send(RawClient.query("SELECT 1 / 0"));
+            CompletableFuture<Object> settling = router.awaitHeld("vouchForCopies");
+            assertSilent(client);
+            settling.completeExceptionally(new SqlRefusal("40001", "it is down"));
+
+            assertThat(client.read()).isEqualTo("E:40001 Z:I");
+        }
+    }
+
     @Test
     void norStoredByARequestThatFailsUnderASavepoint() {
         try (RawClient client = client()) {

@@ -23,6 +23,7 @@ final class StandInRouter implements Databases, Database, Room, Roster, Neighbou
     final AtomicLong usedBytes = new AtomicLong();
     final List<SqlPort> peers = new CopyOnWriteArrayList<>();
     volatile long capacityBytes = 48 << 20;
+    volatile boolean lastHeldNoRow;
     volatile boolean prepares;
     volatile boolean firesInTurns;
     final Set<Integer> containers = ConcurrentHashMap.newKeySet();
@@ -36,6 +37,7 @@ final class StandInRouter implements Databases, Database, Room, Roster, Neighbou
     volatile String beforeCommitSql = "SELECT true";
     volatile String sealCondition = "true";
     volatile Entry.AroundProcedure aroundProcedure;
+    volatile Entry.Standbys standbys = new Entry.Standbys(false, "SELECT", 0);
     volatile String outwaitOrphansSql = "SELECT";
 
     private final List<Runnable> watchers = new CopyOnWriteArrayList<>();
@@ -169,8 +171,8 @@ final class StandInRouter implements Databases, Database, Room, Roster, Neighbou
     }
 
     @Override
-    public CompletableFuture<Boolean> vouch(String read, boolean mayHaveReadAll) {
-        return call(mayHaveReadAll ? "vouchForAllCopies" : "vouchForCopies", true);
+    public CompletableFuture<Boolean> vouch(String read, Evidence evidence) {
+        return call(evidence == Evidence.NONE ? "vouchForAllCopies" : "vouchForCopies", true);
     }
 
     private final class StandInEntry implements Entry {
@@ -232,7 +234,8 @@ final class StandInRouter implements Databases, Database, Room, Roster, Neighbou
         }
 
         @Override
-        public CompletableFuture<?> settle(List<String> notes) {
+        public CompletableFuture<?> settle(List<String> notes, boolean holdsNoRow) {
+            lastHeldNoRow = holdsNoRow;
             return call("settle", true);
         }
 
@@ -257,6 +260,11 @@ final class StandInRouter implements Databases, Database, Room, Roster, Neighbou
         }
 
         @Override
+        public Standbys standbys() {
+            return standbys;
+        }
+
+        @Override
         public String unsettledSql() {
             return "SELECT unsettled FROM public.fence";
         }
@@ -267,8 +275,8 @@ final class StandInRouter implements Databases, Database, Room, Roster, Neighbou
         }
 
         @Override
-        public Alibis alibis() {
-            return Alibis.NONE;
+        public ReadChecks readChecks() {
+            return ReadChecks.NONE;
         }
 
         @Override

@@ -101,6 +101,7 @@ final class Disk {
         String boot = "";
         Epoch admittedAt = Epoch.NONE;
         Epoch readmit = Epoch.NONE;
+        Epoch givenUpAt = Epoch.NONE;
         boolean reconciling;
         boolean doubt = true;
         List<Fence> fences = Stream.generate(Fence::new).limit(Slicing.BUCKETS).toList();

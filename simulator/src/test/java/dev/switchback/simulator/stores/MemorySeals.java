@@ -1,5 +1,6 @@
 package dev.switchback.simulator.stores;
 
+import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.data.Seal;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.Seals;
@@ -30,7 +31,7 @@ record MemorySeals(MemorySide side) implements Seals {
         }
         return new InFlight(
                 link.admittedAt,
-                side.disk().isValid(link)
+                side.disk().isValid(link) && link.givenUpAt.equals(Epoch.NONE)
                         ? link.fences.stream().map(fence -> fence.epoch).toList()
                         : List.of(),
                 found,

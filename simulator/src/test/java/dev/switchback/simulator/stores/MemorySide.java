@@ -172,7 +172,7 @@ record MemorySide(MemoryServer server, int shardIndex, int number, boolean isOld
     public void warmTraffic(int sessions) {}
 
     @Override
-    public void takeTypeNumbers() {}
+    public void takeTypeNumbers(Fences.Occasion occasion) {}
 
     @Override
     public String armTriggers(DatasetOrders orders, LockAttempt attempt) {

@@ -26,13 +26,17 @@ public final class LoneAgent implements AutoCloseable {
     private final Shards shards;
     private long revision;
     private long seen;
+    private volatile boolean isClosed;
 
     public LoneAgent(StoreDriver driver) {
         shards = new Shards(NAME, driver, null, new SimpleMeterRegistry(), news, _ -> true);
     }
 
+    /** Once closed it hears none, as a process that has ended. New orders would otherwise start new workers. */
     public void obey(DatasetOrders orders) {
-        shards.obey(new Orders(++revision, List.of(orders), List.of()));
+        if (!isClosed) {
+            shards.obey(new Orders(++revision, List.of(orders), List.of()));
+        }
     }
 
     /** Waits a little, or until a report has changed. */
@@ -84,6 +88,7 @@ public final class LoneAgent implements AutoCloseable {
 
     @Override
     public void close() {
+        isClosed = true;
         shards.close();
     }
 }

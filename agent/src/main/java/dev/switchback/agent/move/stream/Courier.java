@@ -14,7 +14,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -39,10 +41,13 @@ public final class Courier {
     private final Outbox sender;
     private final Outbox receiver;
     private final Rounds<Outbox.Taken> rounds;
+    private final AmendmentPause amendmentPause = new AmendmentPause();
     private final Rounds<Boolean> glances;
+    private final Set<CompletableFuture<Outbox.Taken>> passing = ConcurrentHashMap.newKeySet();
     private final Landed landed = new Landed();
     private final OutboxVacuum outboxVacuum;
     private final DepositBuilder depositBuilder;
+    private final Clearing clearing;
     private final Express express;
     private final Runnable tellCeilings;
     private volatile boolean backlog;
@@ -66,6 +71,7 @@ public final class Courier {
         this.sender = sender;
         this.receiver = receiver;
         this.outboxVacuum = new OutboxVacuum(sender::compact);
+        this.clearing = new Clearing(sender, threads);
         this.depositBuilder = new DepositBuilder(sender, receiver, threads);
         this.rounds = new Rounds<>(receiverName, threads, this::carry);
         this.glances = new Rounds<>(receiverName, threads, round -> round.answer(sender.holdsTransactions()));
@@ -74,6 +80,15 @@ public final class Courier {
     /** Completes once the mirror has all that is in the outbox now. It fails only by timing out. */
     CompletableFuture<Outbox.Taken> settle(Duration patience) {
         return rounds.next(patience);
+    }
+
+    /** The same, or once it has all but the transactions that the answer names as {@link Outbox.Taken#deposited}. */
+    @SuppressWarnings("UndefinedEquals") // A future equals only itself.
+    CompletableFuture<Outbox.Taken> settleOrPass(Duration patience) {
+        CompletableFuture<Outbox.Taken> round = rounds.next(patience);
+        passing.add(round);
+        var _ = round.whenComplete((_, _) -> passing.remove(round));
+        return round;
     }
 
     /** The same for these records alone, which may then go ahead of a backlog. */
@@ -110,6 +125,14 @@ public final class Courier {
     /** Why the mirror is not taking records, if it is not. */
     Optional<String> trouble() {
         return rounds.trouble();
+    }
+
+    public AmendmentPause amendmentPause() {
+        return amendmentPause;
+    }
+
+    boolean awaitsAmendment() {
+        return amendmentPause.explains(outage());
     }
 
     public Outage outage() {
@@ -152,7 +175,9 @@ public final class Courier {
         List<List<String>> first = backlog ? round.keys() : List.of();
         // Read before the take: valid fences that are below its epoch are then those of the run that it names.
         Suspension latest = suspension;
-        Outbox.Taken taken = sender.take(first);
+        List<CompletableFuture<Outbox.Taken>> mayPass = backlog ? List.copyOf(passing) : List.of();
+        boolean leavesNothing = backlog || round.hasThoroughMember();
+        Outbox.Taken taken = clearing.take(first, leavesNothing);
         if (latest != null
                 && taken.epochs().stream().allMatch(latest.epoch()::isAfter)
                 && latest.fence().getAsBoolean()) {
@@ -178,10 +203,10 @@ public final class Courier {
         }
         if (!taken.more()) {
             round.answerEarly(taken);
+        } else if (!taken.deposited().isEmpty()) {
+            mayPass.forEach(waiter -> waiter.complete(taken));
         }
-        if (parcel.size() > 0) {
-            sender.clear(parcel);
-        }
+        clearing.clear(taken, leavesNothing);
         outboxVacuum.noteCleared(parcel.size());
         if (taken.bulk()) {
             carryBulk(round);

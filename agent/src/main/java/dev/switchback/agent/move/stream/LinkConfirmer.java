@@ -162,11 +162,13 @@ final class LinkConfirmer implements Confirmer {
     /** For an SQL transaction that has read or committed in the old store. It may block. A reader waits for no store that is down. */
     DataReply settle(SettleRequest request) throws InterruptedException {
         boolean isOfReader = !request.concernsWrites();
-        boolean failing = !isOfReader && courier.trouble().isPresent();
+        boolean failing = !isOfReader && courier.trouble().isPresent() && !courier.awaitsAmendment();
         BooleanSupplier progress = courier.outage().progress();
         Outbox.Taken taken;
         try {
-            CompletableFuture<Outbox.Taken> round = courier.settle(failing ? ONE_TRY.dividedBy(8) : ONE_TRY);
+            Duration patience = failing ? ONE_TRY.dividedBy(8) : ONE_TRY;
+            CompletableFuture<Outbox.Taken> round =
+                    request.mayPass() ? courier.settleOrPass(patience) : courier.settle(patience);
             if (isOfReader && !endsWithMirrorUp(round)) {
                 return DataReply.failed(
                         409,
@@ -175,13 +177,16 @@ final class LinkConfirmer implements Confirmer {
             }
             taken = round.get();
         } catch (ExecutionException late) {
-            return progress.getAsBoolean()
+            return progress.getAsBoolean() || courier.awaitsAmendment()
                     ? BACKLOG
                     : mirrorUnavailable("the other store has not confirmed it" + because());
         }
         if (request.part().epochs().stream()
                 .anyMatch(epoch -> epoch.isAfter(Epoch.NONE) && hasRestarted(taken, epoch))) {
             return request.transaction() != 0 ? unknown(restarted()) : DataReply.failed(409, "stale_read", restarted());
+        }
+        if (!taken.deposited().isEmpty()) {
+            return SettleRequest.allBut(taken.deposited());
         }
         return isOfReader && !taken.alone() && !taken.epochs().equals(allOpenAt)
                 ? outlastWhatWasRead(taken.epochs())
@@ -204,7 +209,7 @@ final class LinkConfirmer implements Confirmer {
     }
 
     private boolean endsWithMirrorUp(CompletableFuture<?> round) throws InterruptedException, ExecutionException {
-        while (courier.trouble().isEmpty() || courier.outage().lasting(HICCUP).isEmpty()) {
+        while (courier.trouble().isEmpty() || courier.outage().lasting(HICCUP).isEmpty() || courier.awaitsAmendment()) {
             try {
                 round.get(HICCUP.toMillis() / 4, TimeUnit.MILLISECONDS);
                 return true;

@@ -5,12 +5,11 @@ import dev.switchback.protocol.orders.LinkMark;
 import dev.switchback.stores.api.Journal;
 import dev.switchback.stores.api.Standing;
 import java.time.Duration;
-import java.util.stream.Stream;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps moving a link's marks up to the ends of its journals, so that a readmit has little to compare, and the controllers know how far it has come. */
 public final class LinkMarks {
-    private static final Duration BETWEEN = Duration.ofSeconds(1);
     private static final Duration BETWEEN_AT_REST = Duration.ofSeconds(15);
     private static final Duration DRAIN_PATIENCE = Duration.ofMillis(500);
     private static final long LEAST_KEPT = 100_000;
@@ -25,11 +24,13 @@ public final class LinkMarks {
     }
 
     /** A link is {@code quiet} while neither store takes writes. One mark then does for long, unless its epoch moves on. */
-    public void markIfDue(boolean quiet, Epoch epoch) {
+    public void markIfDue(boolean quiet, Epoch epoch, ChorePace pace) {
         restingAt = quiet && epoch.equals(restingAt) ? epoch : null;
         if (System.nanoTime() - dueNanos >= (restingAt == null ? 0 : BETWEEN_AT_REST.toNanos())) {
-            dueNanos = System.nanoTime() + BETWEEN.toNanos();
-            restingAt = mark() && quiet ? epoch : null;
+            dueNanos = System.nanoTime() + pace.betweenNotes().toNanos();
+            // The glances miss a write that is carried at once.
+            LinkMark before = marked;
+            restingAt = mark() && quiet && Objects.equals(before, marked) ? epoch : null;
         }
     }
 
@@ -41,13 +42,19 @@ public final class LinkMarks {
 
     /** The later of the last marks that the two disks have. The end of a readmit counts as its first. */
     public LinkMark onDisks(Standing ofOld, Standing ofNew) {
-        Stream<LinkMark> ended = Stream.of(ofOld, ofNew)
-                .filter(standing -> !standing.reconciling())
-                .map(standing -> new LinkMark(standing.readmit(), 0, 0));
-        Stream<LinkMark> set = ends.both().stream()
-                .flatMap(end -> end.side().journal().past().marks().stream())
-                .map(mark -> new LinkMark(mark.readmit(), mark.inOld(), mark.inNew()));
-        return Stream.concat(ended, set).reduce(LinkMark.NONE, (one, other) -> one.reaches(other) ? one : other);
+        return later(onDisk(ends.old(), ofOld), onDisk(ends.next(), ofNew));
+    }
+
+    public static LinkMark onDisk(End end, Standing standing) {
+        return end.side().journal().past().marks().stream()
+                .map(mark -> new LinkMark(mark.readmit(), mark.inOld(), mark.inNew()))
+                .reduce(
+                        standing.reconciling() ? LinkMark.NONE : new LinkMark(standing.readmit(), 0, 0),
+                        LinkMarks::later);
+    }
+
+    private static LinkMark later(LinkMark one, LinkMark other) {
+        return one.reaches(other) ? one : other;
     }
 
     /** False if the stores are not in step. */

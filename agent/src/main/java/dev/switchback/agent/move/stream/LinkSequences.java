@@ -3,11 +3,9 @@ package dev.switchback.agent.move.stream;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.stores.api.Side;
 import dev.switchback.stores.api.Standing;
-import java.time.Duration;
 
 /** Keeps each store of a link told of a ceiling above what the other has drawn, and passes sequences on at a handoff. */
 public final class LinkSequences {
-    private static final Duration BETWEEN = Duration.ofSeconds(1);
 
     private final StorePair ends;
     private volatile boolean hasAny;
@@ -35,11 +33,11 @@ public final class LinkSequences {
         hasAny = ofOld.hasSequences();
     }
 
-    public void tendIfDue() {
+    public void tendIfDue(ChorePace pace) {
         if (!hasAny || System.nanoTime() - dueNanos < 0) {
             return;
         }
-        dueNanos = System.nanoTime() + BETWEEN.toNanos();
+        dueNanos = System.nanoTime() + pace.betweenNotes().toNanos();
         ends.both().forEach(end -> tell(end.side(), ends.other(end).side()));
     }
 }

@@ -14,18 +14,17 @@ import org.jspecify.annotations.Nullable;
  * loops is on duty and asks for all. Nothing but promptness rests on it: whoever waits for a write begins a round itself.
  */
 public final class Lookout {
-    /** How long a direct SQL write may wait for the courier. */
-    public static final Duration BETWEEN_GLANCES = Duration.ofMillis(25);
-
     public static final Duration NAP = Duration.ofSeconds(1);
     static final Duration BACKSTOP = Duration.ofSeconds(10);
-    private static final Duration DUTY_LAPSES = Duration.ofMillis(200);
+    private static final int GLANCES_UNTIL_DUTY_LAPSES = 8;
 
+    private final Duration betweenGlances;
     private final LongSupplier clockNanos;
     private final Map<Integer, Post> posts = new ConcurrentHashMap<>();
     private @Nullable Post onDuty;
 
-    public Lookout(LongSupplier clockNanos) {
+    public Lookout(ChorePace pace, LongSupplier clockNanos) {
+        this.betweenGlances = pace.betweenGlances();
         this.clockNanos = clockNanos;
     }
 
@@ -35,7 +34,7 @@ public final class Lookout {
     }
 
     private synchronized boolean takeDuty(Post post) {
-        if (onDuty == null || isOver(DUTY_LAPSES, onDuty.turnNanos)) {
+        if (onDuty == null || isOver(betweenGlances.multipliedBy(GLANCES_UNTIL_DUTY_LAPSES), onDuty.turnNanos)) {
             onDuty = post;
         }
         return post.equals(onDuty);
@@ -77,7 +76,7 @@ public final class Lookout {
         }
 
         public Duration untilNextTurn() {
-            return naps ? NAP : BETWEEN_GLANCES;
+            return naps ? NAP : betweenGlances;
         }
 
         /** Whether its outbox has been empty for a while. */

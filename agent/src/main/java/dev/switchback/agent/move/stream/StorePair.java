@@ -17,6 +17,7 @@ import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param courier carries the old store's writes to the new one
  * @param commit takes the new store's writes to the old one
+ * @param deployer present only where the schema may change after cutover
  * @param ofLink opens another link of the move, for its caller to retire
  */
 public record StorePair(
@@ -37,7 +39,9 @@ public record StorePair(
         Commit commit,
         Resolver resolver,
         Distance distance,
-        IntFunction<StorePair> ofLink) {
+        Changeover changeover,
+        IntFunction<StorePair> ofLink,
+        Optional<Deployer> deployer) {
 
     public static final String BETWEEN_AMENDMENTS = "one of the stores has yet to take in an amendment";
 
@@ -81,7 +85,11 @@ public record StorePair(
                 commit,
                 resolver,
                 distance,
-                other -> open(driver, orders, other, threads));
+                new Changeover(),
+                other -> open(driver, orders, other, threads),
+                driver.openDeploys(orders, true)
+                        .map(ofOld -> new Deployer(
+                                ofOld, driver.openDeploys(orders, false).orElseThrow(), orders)));
     }
 
     /** It goes on only for those who are waiting. */
@@ -136,6 +144,7 @@ public record StorePair(
 
     /** The reply to a request at a stale epoch. It never fails: the other writes of the group have committed, and must be answered. */
     DataReply stale(boolean detached) {
+        changeover.outlast();
         try {
             Standing ofOld = old.fences().read().orElse(null);
             if (ofOld == null) {

@@ -37,7 +37,16 @@ class ViewRefreshesTest {
         Seals seals = fake(
                 Seals.class, Map.of("look", _ -> new Seals.InFlight(Epoch.NONE, List.of(Epoch.NONE), List.of(), 0)));
         StorePair ends = new StorePair(
-                0, end("old", 1), end("next", 0), courier, null, new Resolver(0, "old", null, seals, null), null, null);
+                0,
+                end("old", 1),
+                end("next", 0),
+                courier,
+                null,
+                new Resolver(0, "old", null, seals, null),
+                null,
+                null,
+                null,
+                Optional.empty());
         ViewRefreshes refreshes = new ViewRefreshes(ends);
 
         try {

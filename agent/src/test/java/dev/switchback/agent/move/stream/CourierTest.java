@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -56,6 +57,111 @@ class CourierTest {
     }
 
     @Test
+    void aRoundWithACursorIsClearedBesideTheNext() throws InterruptedException {
+        var clear = landWithACursor();
+
+        var next = courier.settle(PATIENCE);
+        expect("take after first").complete(takenAt("second"));
+        expect("land").complete(true);
+
+        assertThat(next).succeedsWithin(PATIENCE);
+        assertThat(clear).isNotDone();
+    }
+
+    @Test
+    void whatAFailedClearHasLeftIsHiddenByNoLaterCursor() throws InterruptedException {
+        var clear = landWithACursor();
+        var _ = courier.settle(PATIENCE);
+        expect("take after first").complete(takenAt("second"));
+        var _ = courier.settle(PATIENCE);
+        expect("land").complete(true);
+
+        clear.complete(StoreException.notReady("it has failed"));
+        expect("clear").complete(true);
+
+        var _ = expect("take []");
+    }
+
+    @Test
+    void aDrainTakesWithNoCursor() throws InterruptedException {
+        var clear = landWithACursor();
+        var _ = courier.settle(PATIENCE);
+        var take = expect("take after first");
+        FutureTask<Outbox.Taken> drain = new FutureTask<>(courier::drain);
+        Thread draining = Thread.ofPlatform().start(drain);
+        while (draining.getState() != Thread.State.WAITING) {
+            Thread.onSpinWait();
+        }
+        take.complete(takenAt("second"));
+        expect("land").complete(true);
+        clear.complete(true);
+        expect("clear").complete(true);
+
+        expect("take []").complete(takenAt("third"));
+        expect("land").complete(true);
+        var last = expect("clear");
+        assertThat(drain.isDone()).isFalse();
+        last.complete(true);
+        assertThat(drain).succeedsWithin(PATIENCE);
+    }
+
+    @Test
+    void onlyOneWhoMayPassIsAnsweredBeforeADepositHasLanded() throws InterruptedException {
+        var whole = courier.settle(PATIENCE);
+        var take = expect("take []");
+        var passer = courier.settleOrPass(PATIENCE);
+        var beside = new Outbox.Taken(
+                Epoch.NONE,
+                false,
+                false,
+                List.of(),
+                true,
+                SOME,
+                Outbox.Taken.ALL,
+                true,
+                Set.of(),
+                false,
+                null,
+                List.of(7L));
+        carry(take, beside);
+        expect("land deposited").complete(SOME);
+        expect("clear").complete(true);
+
+        expect("take []").complete(beside);
+        var land = expect("land");
+        assertThat(passer).isNotDone();
+        land.complete(true);
+        var _ = expect("clear");
+
+        assertThat(passer).isCompletedWithValue(beside);
+        assertThat(whole).isNotDone();
+    }
+
+    /** Gives the clear, which is under way. */
+    private CompletableFuture<Object> landWithACursor() throws InterruptedException {
+        var _ = courier.settle(PATIENCE);
+        expect("take []").complete(takenAt("first"));
+        expect("land").complete(true);
+        return expect("clear");
+    }
+
+    private static Outbox.Taken takenAt(String cursor) {
+        return new Outbox.Taken(
+                Epoch.NONE,
+                false,
+                false,
+                List.of(),
+                false,
+                SOME,
+                Outbox.Taken.ALL,
+                false,
+                Set.of(),
+                false,
+                cursor,
+                List.of());
+    }
+
+    @Test
     void aWaiterWhoseRecordDidNotFitWaitsForTheNextParcel() throws InterruptedException {
         var _ = courier.settle(PATIENCE);
         var first = expect("take []");
@@ -64,7 +170,8 @@ class CourierTest {
         carry(first, taken(true));
         carry(
                 expect("take [[7], [8]]"),
-                new Outbox.Taken(Epoch.NONE, false, false, List.of(), true, SOME, 1, false, Set.of(), false));
+                new Outbox.Taken(
+                        Epoch.NONE, false, false, List.of(), true, SOME, 1, false, Set.of(), false, null, List.of()));
 
         var _ = expect("take [[8]]");
         assertThat(fitted).isCompleted();
@@ -80,7 +187,19 @@ class CourierTest {
         carry(first, taken(true));
         carry(
                 expect("take [[7], [8]]"),
-                new Outbox.Taken(Epoch.NONE, false, false, List.of(), true, SOME, 2, true, Set.copyOf(KEY), false));
+                new Outbox.Taken(
+                        Epoch.NONE,
+                        false,
+                        false,
+                        List.of(),
+                        true,
+                        SOME,
+                        2,
+                        true,
+                        Set.copyOf(KEY),
+                        false,
+                        null,
+                        List.of()));
         expect("land deposited").complete(SOME);
         expect("clear").complete(true);
 
@@ -144,7 +263,8 @@ class CourierTest {
             }
         };
         Courier stuck = new Courier(new Scripted(), refusing, "leave-0", depositsInLine, express, () -> {});
-        var bulk = new Outbox.Taken(Epoch.NONE, false, false, List.of(), true, NONE, 0, true, Set.of(), false);
+        var bulk = new Outbox.Taken(
+                Epoch.NONE, false, false, List.of(), true, NONE, 0, true, Set.of(), false, null, List.of());
 
         var _ = stuck.settle(PATIENCE);
         var progress = stuck.outage().progress();
@@ -256,6 +376,11 @@ class CourierTest {
         @Override
         public Taken take(Collection<List<String>> first) {
             return (Taken) call("take " + first);
+        }
+
+        @Override
+        public Taken takeAfter(String cursor) {
+            return (Taken) call("take after " + cursor);
         }
 
         @Override

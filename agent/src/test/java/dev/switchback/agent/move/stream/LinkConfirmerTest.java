@@ -15,6 +15,7 @@ import dev.switchback.stores.api.Parcel;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -49,7 +50,16 @@ class LinkConfirmerTest {
                 new Express(new Distance(1), Duration.ZERO, Runnable::run),
                 () -> {});
         StorePair ends = new StorePair(
-                0, new End("main-0", LAYOUT, null, null, null, null, null), null, courier, null, null, null, null);
+                0,
+                new End("main-0", LAYOUT, null, null, null, null, null),
+                null,
+                courier,
+                null,
+                null,
+                null,
+                null,
+                null,
+                Optional.empty());
         try {
             return new LinkConfirmer(ends, false, false)
                     .settle(new SettleRequest(

@@ -15,7 +15,7 @@ class LookoutTest {
     private int glances;
     private Supplier<Collection<Integer>> outbox = List::of;
     private final List<Integer> roused = new ArrayList<>();
-    private final Lookout lookout = new Lookout(() -> nanos);
+    private final Lookout lookout = new Lookout(ChorePace.USUAL, () -> nanos);
     private final Lookout.Post first = lookout.post(0, this::glance, () -> roused.add(0));
     private final Lookout.Post second = lookout.post(1, this::glance, () -> roused.add(1));
 
@@ -28,7 +28,7 @@ class LookoutTest {
     @Test
     void oneLinkAsksForAllAndRousesOneThatNaps() {
         assertThat(glances).isOne();
-        assertThat(first.untilNextTurn()).isEqualTo(Lookout.BETWEEN_GLANCES);
+        assertThat(first.untilNextTurn()).isEqualTo(ChorePace.USUAL.betweenGlances());
         assertThat(second.untilNextTurn()).isEqualTo(Lookout.NAP);
 
         outbox = () -> List.of(1);
@@ -36,7 +36,7 @@ class LookoutTest {
         assertThat(first.isDue()).isFalse();
         assertThat(roused).containsExactly(1);
         assertThat(second.isDue()).isTrue();
-        assertThat(second.untilNextTurn()).isEqualTo(Lookout.BETWEEN_GLANCES);
+        assertThat(second.untilNextTurn()).isEqualTo(ChorePace.USUAL.betweenGlances());
     }
 
     @Test
@@ -46,7 +46,7 @@ class LookoutTest {
         assertThat(second.isDue()).isFalse();
 
         assertThat(glances).isEqualTo(2);
-        assertThat(second.untilNextTurn()).isEqualTo(Lookout.BETWEEN_GLANCES);
+        assertThat(second.untilNextTurn()).isEqualTo(ChorePace.USUAL.betweenGlances());
     }
 
     @Test

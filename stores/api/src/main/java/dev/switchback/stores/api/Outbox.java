@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How the old store of a link sends its writes to the new one. The other way is {@link Decisions}, but for a readmit, in which either
@@ -23,6 +24,8 @@ public interface Outbox {
      * @param bulk the backlog has more than a parcel can hold that belongs together, and goes by a {@link Deposit}
      * @param held those of the keys that were to go first that must wait until it is committed
      * @param owesCeilings a sequence has been drawn from or set, and the parcel does not tell of that; see {@link Sequences}
+     * @param cursor for {@link #takeAfter}, if the store gives one
+     * @param deposited large transactions that are in a committed deposit. If there are any, the parcel leaves out no other.
      */
     record Taken(
             Epoch admittedAt,
@@ -34,18 +37,25 @@ public interface Outbox {
             int firstCovered,
             boolean bulk,
             Set<List<String>> held,
-            boolean owesCeilings) {
+            boolean owesCeilings,
+            @Nullable String cursor,
+            List<Long> deposited) {
 
         public static final int ALL = Integer.MAX_VALUE;
 
         public Taken(
                 Epoch admittedAt, boolean reconciling, boolean alone, List<Epoch> epochs, boolean more, Parcel parcel) {
-            this(admittedAt, reconciling, alone, epochs, more, parcel, ALL, false, Set.of(), false);
+            this(admittedAt, reconciling, alone, epochs, more, parcel, ALL, false, Set.of(), false, null, List.of());
         }
     }
 
     /** Fails unless the fences are valid. Of a backlog, it takes the records in {@code first} too, as far as they fit. */
     Taken take(Collection<List<String>> first);
+
+    /** The same, but it may pass over the entries of the take that gave the cursor. Those must have landed, and be about to be cleared. */
+    default Taken takeAfter(String cursor) {
+        return take(List.of());
+    }
 
     /**
      * Stores the records that are newer than its own, if its fences are exactly (stamp, mirror). The new store keeps those that it cannot

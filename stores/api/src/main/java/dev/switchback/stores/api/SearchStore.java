@@ -283,6 +283,9 @@ public interface SearchStore {
     /** For a later layout than the serving one. Names the settings and mappings that the serving one alone has been given. */
     Optional<Blocker> obstacleToCutover(IndexLayout layout);
 
+    /** Names what the team has given only the layout that serves, and {@link #passSettingsBack} would not take along. */
+    Optional<Blocker> obstacleToRollback(IndexLayout leaving, IndexLayout old);
+
     /** Before a rollback: gives the old layout the settings of searches that the team has given only the one that serves. */
     void passSettingsBack(IndexLayout leaving, IndexLayout old);
 

@@ -94,7 +94,7 @@ public interface Side {
     void warmTraffic(int sessions);
 
     /** Before it serves in the other store's place: the SQL port is to show each type by the number that it has been shown by there. */
-    void takeTypeNumbers();
+    void takeTypeNumbers(Fences.Occasion occasion);
 
     /** In the old store: it feeds no search index from now on. */
     void shutOutIndexes();

@@ -73,6 +73,11 @@ public interface StoreDriver extends AutoCloseable {
     /** The new store's end, for whoever writes there. */
     Side openNewSide(DatasetOrders dataset, int link, Committer committer);
 
+    /** Present only for a move whose schema may change after cutover. Such a one has one link. */
+    default Optional<Deploys> openDeploys(DatasetOrders dataset, boolean old) {
+        return Optional.empty();
+    }
+
     /** For looks at a shard, or at both ends of a link, under these orders. */
     List<Watch> watch(DatasetOrders dataset, int shard);
 
@@ -81,6 +86,9 @@ public interface StoreDriver extends AutoCloseable {
 
     /** From now on, a call whose reply turns out to be large is shed, with nothing applied, unless there is room for it. */
     void shedLargeRepliesUnless(BooleanSupplier room);
+
+    /** From now on, the steps that take turns on a machine go one at a time while its clients are strained. */
+    void slowStepsWhile(BooleanSupplier strained);
 
     /** From now on it ends a transaction of the SQL port that a step waits for, if its router stays silent. */
     void endSessionsUnlessClaimed(PortClaims routers);

@@ -102,7 +102,7 @@ final class Bulk {
     }
 
     private void send(Node node, List<Integer> positions) {
-        ByteArrayOutputStream lines = new ByteArrayOutputStream(1 << 14);
+        ByteArrayOutputStream lines = new ByteArrayOutputStream(1 << 10);
         List<Integer> batch = new ArrayList<>();
         for (int position : positions) {
             Document document = documents.get(position);

@@ -1,11 +1,13 @@
 package dev.switchback.stores.opensearch;
 
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -63,12 +65,23 @@ final class IndexTraits {
         return byName.values();
     }
 
+    List<Integer> hashes() {
+        return all().stream().map(Trait::hash).toList();
+    }
+
     Optional<String> valueOf(String name) {
         return Optional.ofNullable(byName.get(name)).map(Trait::value);
     }
 
     boolean has(Trait trait) {
         return valueOf(trait.name()).filter(trait.value()::equals).isPresent();
+    }
+
+    /** Whether both map a document's new fields by the same rules. */
+    boolean guessesLike(IndexTraits other) {
+        return Stream.of("dynamic", "dynamic_templates", "dynamic_date_formats", "date_detection", "numeric_detection")
+                .map(parameter -> "the mappings' " + parameter)
+                .allMatch(name -> valueOf(name).equals(other.valueOf(name)));
     }
 
     /** Whether it says what becomes of this field: by its type, or by one that holds it and maps no fields of its own. */

@@ -255,6 +255,16 @@ final class OpenSearchStore implements SearchStore {
     }
 
     @Override
+    public Optional<Blocker> obstacleToRollback(IndexLayout leaving, IndexLayout old) {
+        List<IndexAdmin.Held> layouts = indexes.layouts(old.plan().index());
+        return UserAliases.find(layouts, leaving)
+                .flatMap(from -> UserAliases.find(layouts, old)
+                        .flatMap(to -> new ServingDefinition(from)
+                                .obstacleToRollback(
+                                        to, leaving, aliases(leaving).pipelineOnlyOf(from, to))));
+    }
+
+    @Override
     public void passSettingsBack(IndexLayout leaving, IndexLayout old) {
         List<IndexAdmin.Held> layouts = indexes.layouts(old.plan().index());
         UserAliases.find(layouts, leaving)

@@ -54,9 +54,17 @@ final class ScratchIndexTrial {
             Optional<ServingDefinition> serving = ServingDefinition.among(indexes.layouts(plan.index()), plan);
             Optional<IndexDesign.Predecessor> predecessor = serving.map(each -> each.asPredecessor(settings));
             design = new IndexDesign(null, 0, predecessor.orElse(null));
-            tryOut(ServingDefinition.settingsOf(plan, design), given("mappings", plan.mappings()), sample)
-                    .ifPresent(filled -> serving.ifPresent(each ->
-                            each.notes(predecessor.orElseThrow(), filled).forEach(notes::add)));
+            Optional<JsonNode> filled =
+                    tryOut(ServingDefinition.settingsOf(plan, design), given("mappings", plan.mappings()), sample);
+            if (filled.isPresent() && serving.isPresent()) {
+                IndexDesign.Predecessor found = predecessor.orElseThrow();
+                serving.get().notes(found, filled.get()).forEach(notes::add);
+                design = new IndexDesign(
+                        null,
+                        0,
+                        new IndexDesign.Predecessor(
+                                found.carriedSettings(), found.traits(), new IndexTraits(filled.get()).hashes()));
+            }
         } else {
             Adoption adoption = new Adoption(cluster, indexes, plan, plan.existing());
             checkNames(first, adoption.name());

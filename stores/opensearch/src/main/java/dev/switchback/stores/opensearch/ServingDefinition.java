@@ -23,11 +23,15 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * What the serving layout is like now, which its team may have changed since any plan was written. A rebuild carries the settings that
  * limit or steer searches, and its plan names every other difference. A change after its start stops its cutover, and a
- * rollback takes such settings back.
+ * rollback takes such settings back. Any other change that would alter what searches find stops the rollback.
  */
 record ServingDefinition(Held serving) {
     private static final Pattern CARRIED = Pattern.compile(
             "index\\.(max_|query\\.|query_string\\.|highlight\\.|analyze\\.|knn\\.(algo_param|advanced)\\.|mapping\\.[a-z_]+\\.limit).*");
+
+    /** They alter what searches find, and an open index takes no change of them. */
+    private static final Pattern STATIC = Pattern.compile(
+            "index\\.(analysis\\.|similarity\\.|query\\.parse\\.|query_string\\.lenient|knn\\.algo_param\\.(m|ef_construction)$).*");
 
     /** In the new layout's mappings. Nothing tells a field that was added by hand from one that OpenSearch has guessed. */
     private static final String GUESSES_MAY_DIFFER = "new fields may differ";
@@ -58,12 +62,11 @@ record ServingDefinition(Held serving) {
                 carried.set(name, value);
             }
         });
-        return new IndexDesign.Predecessor(
-                carried.toString(), traits().all().stream().map(Trait::hash).toList());
+        return new IndexDesign.Predecessor(carried.toString(), traits().hashes(), List.of());
     }
 
     /** A setting may be spelled flat or nested, with its prefix or without. */
-    private static void addValues(String name, JsonNode settings, Map<String, JsonNode> values) {
+    static void addValues(String name, JsonNode settings, Map<String, JsonNode> values) {
         if (!settings.isObject()) {
             values.put(name.startsWith("index.") ? name : "index." + name, settings);
         }
@@ -108,11 +111,8 @@ record ServingDefinition(Held serving) {
         }
         IndexTraits now = traits();
         IndexTraits next = new IndexTraits(held.index());
-        boolean isDeclared =
-                held.index().at("/mappings/_meta/switchback").asString("").equals(GUESSES_MAY_DIFFER);
-        IndexTraits planned = new IndexTraits(Reply.JSON
-                .createObjectNode()
-                .set("mappings", IndexAdmin.object(layout.plan().mappings())));
+        boolean isDeclared = declaresGuesses(held);
+        IndexTraits planned = mappingsOf(layout.plan());
         List<String> changes = predecessor == null
                 ? uncarried(layout.plan(), next)
                 : changesSince(predecessor, now, next, guess -> isDeclared || planned.decides(guess.field()));
@@ -125,6 +125,72 @@ record ServingDefinition(Held serving) {
                         "do the same to " + held.name()
                                 + "; or run rollback --all, and start again with a plan that has what you want"
                                 + (isDeclared ? "" : orDeclare(held))));
+    }
+
+    private static boolean declaresGuesses(Held held) {
+        return held.index().at("/mappings/_meta/switchback").asString("").equals(GUESSES_MAY_DIFFER);
+    }
+
+    /**
+     * For a rollback from this layout: what it has been given since it was made, and the old one neither has nor can be given.
+     *
+     * @param pipeline its search pipeline in words, if that is such
+     */
+    Optional<Blocker> obstacleToRollback(Held old, IndexLayout own, Optional<String> pipeline) {
+        IndexDesign.Predecessor predecessor = own.design().predecessor();
+        IndexTraits ofOld = new IndexTraits(old.index());
+        Predicate<Trait> isByHand = predecessor == null ? isUnplanned(own.plan()) : isByHand(predecessor, ofOld);
+        List<String> changes = Stream.concat(
+                        traits().all().stream()
+                                .filter(trait -> !ofOld.has(trait) && isByHand.test(trait))
+                                .map(ServingDefinition::inWords),
+                        pipeline.stream())
+                .toList();
+        return changes.isEmpty()
+                ? Optional.empty()
+                : Optional.of(Blocker.of(
+                        AliasCodes.SERVING_INDEX_CHANGED,
+                        "searches would lose what was done to " + serving.name() + ", and not to " + old.name() + ": "
+                                + listed(changes),
+                        "do the same to " + old.name()
+                                + "; or, to go back all the same, run: switchback rollback --detach "
+                                + own.plan().migration()));
+    }
+
+    /** A field that may have been guessed counts only where the old layout would have guessed it too. */
+    private Predicate<Trait> isByHand(IndexDesign.Predecessor predecessor, IndexTraits ofOld) {
+        Set<Integer> planned = Set.copyOf(predecessor.planned());
+        Set<Integer> oldAtFirst = Set.copyOf(predecessor.traits());
+        Set<String> decidedByOld = ofOld.all().stream()
+                .filter(trait -> oldAtFirst.contains(trait.hash()))
+                .map(Trait::field)
+                .collect(Collectors.toSet());
+        boolean guessesAlike = ofOld.guessesLike(traits()) && !declaresGuesses(serving);
+        return trait -> !planned.contains(trait.hash())
+                && (!isSetting(trait) || STATIC.matcher(trait.name()).matches())
+                && (!trait.mayBeGuessedSince(planned) || (guessesAlike && !decidedByOld.contains(trait.field())));
+    }
+
+    /** Of a rebuild that 0.6 began, only the plan tells what its layout was made with, and no setting is taken back. */
+    private Predicate<Trait> isUnplanned(IndexPlan plan) {
+        Map<String, JsonNode> settings = new HashMap<>();
+        addValues("", IndexAdmin.object(plan.settings()), settings);
+        IndexTraits planned = mappingsOf(plan);
+        JsonNode now = serving.index().path("settings");
+        return trait -> isSetting(trait)
+                ? (CARRIED.matcher(trait.name()).matches()
+                                || STATIC.matcher(trait.name()).matches())
+                        && !textsOf(now.path(trait.name()))
+                                .equals(textsOf(settings.getOrDefault(trait.name(), Reply.JSON.nullNode())))
+                : planned.valueOf(trait.name()).isEmpty() && !trait.mayBeGuessedSince(Set.of());
+    }
+
+    private static boolean isSetting(Trait trait) {
+        return trait.name().startsWith("index.");
+    }
+
+    private static IndexTraits mappingsOf(IndexPlan plan) {
+        return new IndexTraits(Reply.JSON.createObjectNode().set("mappings", IndexAdmin.object(plan.mappings())));
     }
 
     private static String orDeclare(Held held) {
@@ -151,7 +217,9 @@ record ServingDefinition(Held serving) {
                 .map(Trait::name)
                 .collect(Collectors.toSet());
         Stream.concat(made.keySet().stream(), now.propertyNames().stream())
-                .filter(name -> CARRIED.matcher(name).matches() && !changedInOld.contains(name))
+                .filter(name -> CARRIED.matcher(name).matches()
+                        && !STATIC.matcher(name).matches()
+                        && !changedInOld.contains(name))
                 .filter(name -> !textsOf(now.path(name)).equals(textsOf(made.getOrDefault(name, owed.nullNode()))))
                 .forEach(name -> owed.set(name, now.get(name)));
         return owed;

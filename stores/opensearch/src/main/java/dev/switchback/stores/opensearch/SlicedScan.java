@@ -45,12 +45,14 @@ final class SlicedScan implements SearchStore.Scan {
             @Nullable Mark since,
             BooleanSupplier areSmall) {
         this.primaries = primaries;
-        this.alias = primaries.refresh();
         String index = layout.concreteIndex();
+        IndexShards before = IndexShards.of(cluster, index);
+        int parts = layout.design().scansWholeShards() ? Math.min(slices, before.count()) : slices;
+        // Refreshes of one index run in turn, so those of dozens of empty slices would time out, and hold up searches.
+        this.alias = slice < parts ? primaries.refresh() : primaries.read((_, current) -> current);
         // Beside its index, the alias must exist, but its filter does not apply.
         String target = alias + "," + index;
-        IndexShards shards = IndexShards.of(cluster, index);
-        int parts = layout.design().scansWholeShards() ? Math.min(slices, shards.count()) : slices;
+        IndexShards shards = slice < parts ? IndexShards.of(cluster, index) : before;
         // After the extents are known, so that it speaks for every document within them.
         boolean sources = slice < parts && areSmall.getAsBoolean();
         int pageSize = sources ? Math.min(SOURCES_PER_PAGE, shards.pageSize()) : shards.pageSize();

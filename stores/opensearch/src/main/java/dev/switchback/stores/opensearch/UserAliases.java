@@ -11,6 +11,7 @@ import dev.switchback.stores.api.SearchStore.KeptFilter;
 import dev.switchback.stores.opensearch.IndexAdmin.Held;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -175,6 +176,21 @@ record UserAliases(Cluster cluster, IndexAdmin indexes, IndexPlan plan) {
     /** To each newer layout that has none of its own, before its first search. An older one must answer as it did. */
     void passOnPipeline() {
         passOnPipeline(layouts());
+    }
+
+    /** In words, if the team has given this layout alone another pipeline than its plan did, or taken its pipeline away. */
+    Optional<String> pipelineOnlyOf(Held layout, Held old) {
+        Map<String, JsonNode> planned = new HashMap<>();
+        ServingDefinition.addValues("", IndexAdmin.object(plan.settings()), planned);
+        Optional<String> found = pipelineOf(layout.index());
+        boolean isAsMade = planned.containsKey(SEARCH_PIPELINE)
+                ? planned.get(SEARCH_PIPELINE).stringValueOpt().equals(found)
+                : found.map(pipeline -> layout.has(copyMarker(layout, pipeline)))
+                        .orElseGet(() -> layout.index().path("aliases").propertyNames().stream()
+                                .noneMatch(alias -> alias.startsWith(ownAlias(layout) + IndexAdmin.COPIED)));
+        return isAsMade || found.equals(pipelineOf(old.index()))
+                ? Optional.empty()
+                : Optional.of(SEARCH_PIPELINE + " (" + found.orElse("reset") + ")");
     }
 
     /** What would keep the serving layout's aliases from following it to such an index. */

@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -103,6 +104,26 @@ class ReadingTest extends OnAServer {
                 SearchStore.Scan shared = store.scan(ofLastRelease, 3, 4, null)) {
             assertThat(whole.ended()).isTrue();
             assertThat(shared.next()).isNotEmpty();
+        }
+    }
+
+    @Test
+    void onlyASliceThatHasAShardRefreshesTheIndex() throws IOException {
+        IndexLayout layout = layout(building("crowded", "{'number_of_shards':3}", MAPPINGS), 1);
+        store.create(layout, () -> true);
+        AtomicInteger refreshes = new AtomicInteger();
+        try (Proxy counting = Proxy.plain(behind.direct, (request, body, forward) -> {
+            if (request.getRequestURI().getPath().endsWith("/_refresh")) {
+                refreshes.incrementAndGet();
+            }
+            return forward.apply(body);
+        })) {
+            SearchStore counted = open(counting.url());
+            counted.refresh(layout);
+            store.write(layout, WriteAliases.FIRST, many(200));
+            refreshes.set(0);
+            assertThat(scanned(counted, layout, 64, null)).containsExactlyInAnyOrderElementsOf(many(200));
+            assertThat(refreshes).hasValue(3);
         }
     }
 

@@ -159,6 +159,47 @@ class ServingDefinitionTest extends OnAServer {
                         "index.max_result_window=70000", "index.max_regex_length=11", "index.max_script_fields=5");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            _mapping  | {'properties':{'name':{'type':'text','fields':{'raw':{'type':'keyword'}}}}} | name.raw
+            _mapping  | {'properties':{'shade':{'type':'keyword'}}}                       | shade
+            _mapping  | {'properties':{'price':{'type':'float'}}}                         | price
+            _mapping  | {'properties':{'team':{'type':'keyword','ignore_above':9}}}      | ignore_above of team
+            _settings | {'index.search.default_pipeline':'_none'}                        | default_pipeline
+            _settings | {'index.analysis.analyzer.default_search.type':'whitespace'}     | default_search
+            _settings | {'index.query_string.lenient':true}                              | lenient""")
+    void anyOtherChangeOfTheNewLayoutStopsARollbackUntilBothHaveIt(String part, String change, String named) {
+        IndexLayout layout = rebuilt("{'max_terms_count':7}", MAPPINGS.replace("'type':'long'", "'type':'integer'"));
+        pointAlias(store, layout);
+        behind.call("PUT", "/lamps-2/_settings", "{'index.refresh_interval':'30s','index.max_script_fields':5}");
+        assertThat(store.obstacleToRollback(layout, serving)).isEmpty();
+
+        changeWhileClosed("lamps-2", part, change);
+        assertThat(store.obstacleToRollback(layout, serving).orElseThrow().message())
+                .contains(named);
+
+        changeWhileClosed("lamps-1", part, change);
+        assertThat(store.obstacleToRollback(layout, serving)).isEmpty();
+    }
+
+    private void changeWhileClosed(String index, String part, String change) {
+        behind.call("POST", "/" + index + "/_close", "");
+        behind.call("PUT", "/" + index + "/" + part, change);
+        behind.call("POST", "/" + index + "/_open", "");
+    }
+
+    @Test
+    void soDoesASettingInARebuildThatTheReleaseBeforeBegan() {
+        IndexLayout layout = layout("lamps", 2);
+        store.create(layout, () -> true);
+        assertThat(store.obstacleToRollback(layout, serving)).isEmpty();
+
+        behind.call("PUT", "/lamps-2/_settings", LIVE);
+
+        assertThat(store.obstacleToRollback(layout, serving).orElseThrow().message())
+                .contains("max_result_window");
+    }
+
     @Test
     void aRebuildThatTheReleaseBeforeBeganMustBeGivenTheSettings() {
         behind.call("PUT", "/lamps-1/_settings", LIVE);

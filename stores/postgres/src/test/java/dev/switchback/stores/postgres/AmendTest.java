@@ -515,7 +515,7 @@ class AmendTest {
 
             assertThat(formatOf(rig.refit().database)).isEqualTo(CodeVersion.FORMAT);
 
-            assertThat(rig.mirror().faults().toString()).contains("blind spots");
+            assertThat(rig.mirror().faults().toString()).contains("the inheritance or row security of");
             rig.database.alter(undoing);
             assertThat(rig.verify().mirror().faults()).isEmpty();
         }
@@ -528,7 +528,8 @@ class AmendTest {
 
             rig.awaitUntil(() -> formatOf(rig.old) == CodeVersion.FORMAT);
 
-            assertThat(rig.awaitFault("schema_changed").faults().toString()).contains("blind spots");
+            assertThat(rig.awaitFault("schema_changed").faults().toString())
+                    .contains("the inheritance or row security of");
         }
     }
 

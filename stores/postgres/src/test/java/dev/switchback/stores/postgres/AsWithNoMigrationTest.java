@@ -106,7 +106,6 @@ class AsWithNoMigrationTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void aDeferredTriggerWaitsForTheOneThatSetItOff() throws SQLException {
         try (Rig rig = new Rig(SCHEMA + """
                 ; CREATE TABLE steps (place int GENERATED ALWAYS AS IDENTITY, name text);

@@ -78,12 +78,21 @@ class DeferredRulesTest {
 
     /** The block that has locked the table waits for that write to settle, so the two would wait for each other. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void whatADeferredTriggerWroteAtThePortIsCarriedThoughItsTableHasBeenLockedSince() throws SQLException {
+        assertCarriedPastALock(10);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aLargeRowThatADeferredTriggerWroteIsCarriedThoughItsTableHasBeenLockedSince() throws SQLException {
+        assertCarriedPastALock(40_000);
+    }
+
+    private static void assertCarriedPastALock(int rowBytes) throws SQLException {
         String schema = """
-                CREATE TABLE pay (id int PRIMARY KEY, n int, seen int); INSERT INTO pay VALUES (1, 0, 0);
+                CREATE TABLE pay (id int PRIMARY KEY, n int, seen int, note text); INSERT INTO pay VALUES (1, 0, 0, repeat('x', %d));
                 CREATE FUNCTION late() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE pay SET seen = seen + 1; RETURN NULL; END';
-                CREATE CONSTRAINT TRIGGER late AFTER UPDATE OF n ON pay INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION late()""";
+                CREATE CONSTRAINT TRIGGER late AFTER UPDATE OF n ON pay INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION late()""".formatted(rowBytes);
         try (MoveRig rig = MoveRig.ofGroup(schema).start().fill();
                 PortSession writer = new PortSession(rig.old, "main");
                 PortSession locker = new PortSession(rig.old.connectOwner(), "main", Fixtures.DATASET)) {

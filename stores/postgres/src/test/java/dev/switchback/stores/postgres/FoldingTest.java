@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.DataReply;
@@ -12,6 +13,7 @@ import dev.switchback.stores.api.Authority;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.shard.PostgresShard;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -191,7 +193,7 @@ class FoldingTest {
     @Test
     void aRecordWhoseRowsHoldMoreThanItShowsLosesThatWhenItIsDeletedAndMadeAgain() throws SQLException {
         try (Rig rig = Shape.ADOPTED.reach()) {
-            rig.migrate(split("", " AND month <> 'hidden'")).contract();
+            rig.migrate(split("", " AND month <> 'hidden'", "")).contract();
             rig.database.write("INSERT INTO slips VALUES (1, 'hidden', 1)");
 
             rig.group(rig.operation(Kind.DELETE, List.of("1"), null), rig.operation(Kind.PUT, List.of("1"), "{}"));
@@ -224,10 +226,102 @@ class FoldingTest {
                 "read(array_fill('1'::text, '{N}'), array_fill(epoch, '{N}'))"
             })
     void aRecordIsLookedUpNoMoreOftenForManyRequestsThanForTwo(String call) throws SQLException {
-        try (Rig rig = Shape.CUT_OVER.reach()) {
-            rig.put("1", "{}");
-            assertThat(lookUps(rig, call, 40)).isPositive().isEqualTo(lookUps(rig, call, 2));
+        for (Shape shape : List.of(Shape.CUT_OVER, Shape.CUT_OVER_TO_A_CHECK)) {
+            try (Rig rig = shape.reach()) {
+                rig.put("1", "{}");
+                assertThat(lookUps(rig, call, 40)).as("%s", shape).isPositive().isEqualTo(lookUps(rig, call, 2));
+            }
         }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"WITH_RULES", "CUT_OVER_TO_A_CHECK"})
+    void deletesAreFoldedIfNothingRefersToTheRecord(Shape shape) throws SQLException {
+        try (Rig rig = shape.reach()) {
+            Authority authority = new PostgresShard(rig.datasetShard()).authority();
+
+            authority.write(deletedAndMadeAgain(rig, "1", 8), ROW_WAIT);
+
+            assertThat(authority.foldsWrites()).isTrue();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "INSERT INTO badges VALUES (3)",
+                "INSERT INTO badges VALUES (3); REVOKE SELECT ON badges FROM CURRENT_USER; GRANT SELECT (staff) ON badges TO CURRENT_USER",
+                "INSERT INTO badges VALUES (3); ALTER TABLE badges ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY",
+                "UPDATE staff SET code = 'c' WHERE id = 3; CREATE TABLE desks (code text REFERENCES staff (code)); INSERT INTO desks VALUES ('c')",
+                """
+                CREATE TABLE keys (staff integer REFERENCES staff) PARTITION BY LIST (staff);
+                CREATE TABLE keys_3 PARTITION OF keys FOR VALUES IN (3);
+                INSERT INTO keys VALUES (3)"""
+            })
+    void aDeleteIsRefusedIfARowRefersToTheRecordThoughTheNextWriteMakesItAgain(String referring) throws SQLException {
+        try (Rig rig = Shape.WITH_RULES.reach()) {
+            rig.database.alter(referring);
+            String same = rig.get("3").record();
+
+            List<String> replies = together(
+                    rig,
+                    List.of(
+                            rig.operation(Kind.DELETE, List.of("3"), null),
+                            rig.operation(Kind.PUT, List.of("3"), same)));
+
+            assertThat(replies.getFirst()).startsWith("REJECTED");
+        }
+    }
+
+    @Test
+    void aDeleteWaitsForARowThatIsBeingAddedAndRefersToTheRecord() throws SQLException {
+        try (Rig rig = Shape.WITH_RULES.reach();
+                Connection adding = rig.database.connectApplication()) {
+            rig.database.alter("GRANT INSERT ON badges TO application");
+            Database.execute(adding, "BEGIN; INSERT INTO badges VALUES (3)");
+            List<Operation> writes = deletedAndMadeAgain(rig, "3", 1);
+
+            assertThatThrownBy(() ->
+                            new PostgresShard(rig.datasetShard()).authority().write(writes, Duration.ofMillis(50)))
+                    .isInstanceOfSatisfying(
+                            StoreException.class,
+                            held -> assertThat(held.kind()).isEqualTo(StoreException.Kind.CONTENDED));
+
+            Database.execute(adding, "COMMIT");
+            assertThat(together(rig, writes).getFirst()).startsWith("REJECTED");
+        }
+    }
+
+    /** A state is checked on rows in memory, and each of these would read the stored ones. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "count_slips(s.id)",
+                "count_by_text(s.id)",
+                "(### s.id)",
+                "(SELECT count(*) FROM all_slips WHERE staff_id = s.id)",
+                "length(query_to_xml('SELECT FROM slips WHERE staff_id = ' || s.id, true, true, '')::text)"
+            })
+    void noPlanMayReadItsTablesIndirectly(String slipsOfRecord) throws SQLException {
+        try (Rig rig = Shape.ADOPTED.reach()) {
+            Plan plan = split("", " AND " + slipsOfRecord + " < 2", """
+                    ; CREATE VIEW all_slips AS TABLE slips;
+                    CREATE FUNCTION count_slips(bigint) RETURNS bigint STABLE RETURN (SELECT count(*) FROM slips WHERE staff_id = $1);
+                    CREATE OPERATOR ### (RIGHTARG = bigint, FUNCTION = count_slips);
+                    CREATE FUNCTION count_by_text(id bigint, OUT n bigint) STABLE LANGUAGE plpgsql
+                      AS 'BEGIN EXECUTE ''SELECT count(*) FROM sl'' || ''ips WHERE staff_id = $1'' INTO n USING id; END'""");
+
+            assertThatThrownBy(() -> rig.migrate(plan)).hasMessageContaining("compute it from the record alone");
+        }
+    }
+
+    private static List<Operation> deletedAndMadeAgain(Rig rig, String key, int times) {
+        String record = rig.get(key).record();
+        return Stream.generate(() -> List.of(
+                        rig.operation(Kind.DELETE, List.of(key), null), rig.operation(Kind.PUT, List.of(key), record)))
+                .limit(times)
+                .flatMap(List::stream)
+                .toList();
     }
 
     private static long lookUps(Rig rig, String call, int requests) {
@@ -316,13 +410,13 @@ class FoldingTest {
     }
 
     private static Plan split(String ruleOnGross) {
-        return split(ruleOnGross, "");
+        return split(ruleOnGross, "", "");
     }
 
-    private static Plan split(String ruleOnGross, String shownOnly) {
+    private static Plan split(String ruleOnGross, String shownOnly, String furtherSql) {
         var to = Json.MAPPER.createObjectNode().put("create", """
             CREATE TABLE slips (staff_id bigint REFERENCES staff ON DELETE CASCADE, month text, gross numeric NOT NULL%s,
-                                PRIMARY KEY (staff_id, month))""".formatted(ruleOnGross));
+                                PRIMARY KEY (staff_id, month))""".formatted(ruleOnGross) + furtherSql);
         to.put("record", """
                 SELECT s.id, s.name, s.code, s.team, s.notes,
                        to_jsonb(ARRAY(SELECT p FROM (SELECT month, gross FROM slips WHERE staff_id = s.id%s) p ORDER BY month)) AS pay

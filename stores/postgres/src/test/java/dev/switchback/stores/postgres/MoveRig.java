@@ -18,6 +18,7 @@ import dev.switchback.protocol.data.SettleRequest;
 import dev.switchback.protocol.data.SqlTicket;
 import dev.switchback.protocol.data.Verdict;
 import dev.switchback.protocol.operator.Misfits;
+import dev.switchback.protocol.operator.PlanPreview;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.Inspection;
 import dev.switchback.protocol.orders.Leftovers;
@@ -84,6 +85,7 @@ final class MoveRig implements AutoCloseable {
     private Slicing slicing;
     private Layout layout;
     private Plan plan;
+    private PlanPreview preview;
     private Layout added;
     private MoveOrders move;
     private MigrationOrders.Stage stage;
@@ -171,6 +173,11 @@ final class MoveRig implements AutoCloseable {
         return this;
     }
 
+    /** What {@code plan} said at the start. */
+    PlanPreview preview() {
+        return preview;
+    }
+
     MoveRig keepingTheOldDatabase() {
         keepsOld = true;
         return this;
@@ -184,6 +191,17 @@ final class MoveRig implements AutoCloseable {
 
     /** Attaches the mirror, and leaves the copy paused. */
     MoveRig start(JsonNode to, int shards, Placement placement) throws SQLException {
+        return beginStart(to, shards, placement).readmit().awaitRoutes();
+    }
+
+    /** From the next orders on. */
+    MoveRig unpaused() {
+        paused = false;
+        return this;
+    }
+
+    /** The agent then builds both sides, and waits for the first {@link #readmit}. */
+    MoveRig beginStart(JsonNode to, int shards, Placement placement) throws SQLException {
         while (next.size() < shards) {
             next.add(Database.newStore());
         }
@@ -198,18 +216,14 @@ final class MoveRig implements AutoCloseable {
             plan = Json.MAPPER.treeToValue(
                     Json.MAPPER.<ObjectNode>valueToTree(plan).put("keep_old_database", true), Plan.class);
         }
-        move = new MoveOrders(
-                target,
-                asDesigned(driver.rehearse(new Inspection.OfPlan(store, slicing, layout, plan, target))
-                        .design()),
-                false);
+        preview = driver.rehearse(new Inspection.OfPlan(store, slicing, layout, plan, target));
+        move = new MoveOrders(target, asDesigned(preview.design()), false);
         old.alter(afterDesigning);
         slicing = slicing.towards(move.design().slicing());
         shapedAt = nextEpoch();
         added = layout.successor(LayoutId.addedAt(shapedAt), plan);
         stage = MigrationOrders.Stage.MIRRORING;
-        raise();
-        return readmit().awaitRoutes();
+        return raise();
     }
 
     /** Goes on without the new store, until {@link #attachAgain}. */

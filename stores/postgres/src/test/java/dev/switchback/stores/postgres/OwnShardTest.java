@@ -3,6 +3,7 @@ package dev.switchback.stores.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.spec.Placement;
@@ -63,6 +64,34 @@ class OwnShardTest {
                     .isInstanceOfSatisfying(
                             StoreException.class,
                             refusal -> assertThat(refusal.kind()).isEqualTo(StoreException.Kind.REJECTED));
+        }
+    }
+
+    /** The rig's own check knows of one shard, so the row is as one that was written behind that check. */
+    @Test
+    void aRowThatComesBetweenAdoptsCheckAndItsTriggersHaltsItUntilItIsGone() throws SQLException {
+        try (Rig rig = new Rig(jobs("integer") + "INSERT INTO jobs VALUES (7, 0)", JOBS)) {
+            assertThatThrownBy(rig::adoptAsFirstOfTwoShards).hasMessageContaining("other shards");
+            assertThatThrownBy(rig::goOnAdopting).hasMessageContaining("other shards");
+            assertThat(rig.look().facts().epoch()).isEqualTo(Epoch.NONE);
+            assertHeldToEvenIds(rig.database, "jobs");
+
+            rig.database.write("DELETE FROM jobs WHERE id = 7");
+            rig.goOnAdopting();
+
+            assertThat(rig.look().facts().epoch().isAfter(Epoch.NONE)).isTrue();
+        }
+    }
+
+    @Test
+    void anAdoptionThatIsHaltedSoCanBeReleased() throws SQLException {
+        try (Rig rig = new Rig(jobs("integer") + "INSERT INTO jobs VALUES (7, 0)", JOBS)) {
+            assertThatThrownBy(rig::adoptAsFirstOfTwoShards).hasMessageContaining("other shards");
+
+            rig.release();
+
+            assertThat(rig.database.texts("SELECT tgname FROM pg_trigger WHERE tgrelid = 'jobs'::regclass"))
+                    .isEmpty();
         }
     }
 

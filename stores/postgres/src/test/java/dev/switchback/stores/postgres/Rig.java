@@ -103,6 +103,10 @@ final class Rig implements AutoCloseable {
         return adopt(new Slicing(found.keyColumns(), found.column(), found.type(), found.rule(), List.of(), 2, null));
     }
 
+    Rig goOnAdopting() {
+        return order(Stage.ADOPTING, null, layout);
+    }
+
     private Rig adopt(Slicing adopted) {
         slicing = adopted;
         layout = Layout.adopted(LayoutId.addedAt(epoch.next()), dataset);

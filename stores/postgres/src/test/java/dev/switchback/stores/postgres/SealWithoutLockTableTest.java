@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation.Kind;
 import dev.switchback.protocol.spec.Placement;
+import dev.switchback.stores.api.Seals;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -68,8 +69,8 @@ class SealWithoutLockTableTest {
                         "DROP VIEW v",
                         "CREATE TABLE t (); CREATE POLICY p ON t USING (EXISTS (SELECT FROM people FOR UPDATE))",
                         "DROP TABLE t",
-                        "CREATE TABLE t (id integer REFERENCES people)",
-                        "DROP TABLE t")
+                        "ALTER TABLE people ADD CONSTRAINT k FOREIGN KEY (n) REFERENCES people NOT VALID",
+                        "ALTER TABLE people DROP CONSTRAINT k")
                 .entrySet()) {
             next.alter(doneAndUndone.getKey());
             assertLooks(VOUCHED + WRITE);
@@ -82,6 +83,47 @@ class SealWithoutLockTableTest {
         try (HeldSession session = rig.begin(VOUCHED + WRITE)) {
             session.commit();
         }
+    }
+
+    @Test
+    void aForeignKeyNeedsNoLookWhereItHasSurelyCheckedOrSurelyNot() throws SQLException {
+        next.alter("""
+                CREATE TABLE grades (id integer PRIMARY KEY); INSERT INTO grades VALUES (0), (1);
+                ALTER TABLE people ADD FOREIGN KEY (n) REFERENCES grades""");
+        String ofAnotherLink = "UPDATE people SET n = NULL WHERE id = 1";
+
+        assertLooks(VOUCHED + WRITE);
+        rig.lose(VOUCHED + "DELETE FROM people WHERE id = 2");
+        showLocks("true");
+        Rig.served(rig.wrapped(ofAnotherLink));
+        Seals seals = rig.side(0, false).seals();
+        rig.startAgent().awaitUntil(() -> seals.look().transactions().isEmpty());
+        rig.stopAgent();
+
+        showLocks("1 / (pid - pid) = 1");
+        rig.lose(VOUCHED + "INSERT INTO people VALUES (4, 0)");
+        showLocks("true");
+        assertThatThrownBy(() -> Rig.served(rig.wrapped(ofAnotherLink)))
+                .hasFieldOrPropertyWithValue("SQLState", "40001");
+    }
+
+    @Test
+    void anotherTablesKeyIsLookedUpWheneverItHasLocked() throws SQLException {
+        next.alter("CREATE TABLE t (id integer REFERENCES people)");
+        String deletion = "DELETE FROM people WHERE id = 2";
+
+        assertLooks(VOUCHED + deletion);
+        assertLooks(VOUCHED + "UPDATE people SET id = 4 WHERE id = 2");
+        try (HeldSession session = rig.begin(VOUCHED + WRITE)) {
+            assertThat(next.texts("SELECT mode FROM pg_lock_status() WHERE relation = 't'::regclass"))
+                    .isEmpty();
+            session.commit();
+        }
+
+        showLocks("true");
+        rig.lose(VOUCHED + deletion);
+        assertThatThrownBy(() -> Rig.served(rig.wrapped("UPDATE people SET n = 5 WHERE id = 1")))
+                .hasFieldOrPropertyWithValue("SQLState", "40001");
     }
 
     private void showLocks(String condition) throws SQLException {

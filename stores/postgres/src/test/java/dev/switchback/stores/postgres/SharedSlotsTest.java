@@ -49,7 +49,9 @@ class SharedSlotsTest {
 
     @AfterEach
     void close() throws SQLException {
-        rig.close();
+        if (rig != null) {
+            rig.close();
+        }
     }
 
     @Test
@@ -100,6 +102,20 @@ class SharedSlotsTest {
     }
 
     @Test
+    void itAlsoGivesWayToAStepThatWaitsOutsideTheQueue() throws SQLException {
+        cutOver("");
+        try (HeldSession undecided =
+                rig.begin("UPDATE people SET n = 1 WHERE id = 2").seal()) {
+            assertThatThrownBy(() -> rig.side(1, false).fences().hold(new LockAttempt(0, Duration.ofMillis(25))))
+                    .hasFieldOrPropertyWithValue("kind", StoreException.Kind.CONTENDED);
+
+            undecided.run("SET LOCAL statement_timeout = '30s'");
+            assertThatThrownBy(() -> undecided.run(NAMES.fill("SELECT ${sql}.keep_locks()")))
+                    .hasFieldOrPropertyWithValue("SQLState", "40001");
+        }
+    }
+
+    @Test
     void oneQuestionFindsWhatEachLinkHasInFlight() throws SQLException {
         cutOver("");
         assertThat(statesOfLinks()).containsExactly(List.of(), List.of());
@@ -119,7 +135,10 @@ class SharedSlotsTest {
             next.texts(NAMES.fill("SELECT setval(${code}.slot(number), 0) FROM ${code}.slots_of(1)"));
             assertThat(statesOfLinks().getLast()).containsExactly(Seals.State.PREPARED);
 
-            next.alter(NAMES.fill("DROP FUNCTION ${code}.with_unfinished"));
+            next.alter(NAMES.fill("""
+                    DROP FUNCTION ${code}.with_unfinished, ${code}.unfinished;
+                    CREATE FUNCTION ${code}.unfinished(integer) RETURNS TABLE (run bigint, xid bigint, state text, millis bigint, slot integer)
+                    LANGUAGE sql AS 'SELECT run, xid, state, millis, slot FROM ${code}.in_flight(ARRAY[$1])'"""));
             assertThat(statesOfLinks())
                     .as("by the functions of 0.6")
                     .containsExactly(List.of(Seals.State.LOST), List.of(Seals.State.PREPARED));
@@ -236,6 +255,60 @@ class SharedSlotsTest {
 
         assertThat(slotsInUse()).isEqualTo(2);
         write("INSERT INTO people VALUES (1000)");
+    }
+
+    @Test
+    void afterABurstNobodyReadsTheSlotsUntilACommitIsLostOrKeepsItsLocks() throws Throwable {
+        // Another test's rollback would have them read.
+        OwnServers.run(() -> {
+            cutOver("");
+            try (MoveRig _ = rig) {
+                assertSlotsAreReadOnlyInDoubt();
+            } finally {
+                rig = null;
+            }
+        });
+    }
+
+    private void assertSlotsAreReadOnlyInDoubt() throws SQLException {
+        next.texts(NAMES.fill("SELECT setval(${code}.slot(0), 100)"));
+        write("UPDATE people SET n = 1 WHERE id = 1");
+        try (HeldSession open =
+                rig.begin("UPDATE people SET n = 2 WHERE id = 1").seal()) {
+            assertThat(next.texts("SELECT count(*) FROM pg_locks WHERE relation::regclass::text ~ 'slot_[1-9]'"))
+                    .containsExactly("1");
+            open.end(open.land());
+        }
+
+        try (HeldSession undecided =
+                rig.begin("UPDATE people SET n = 1 WHERE id = 2").seal()) {
+            Thread.startVirtualThread(
+                    () -> assertThatThrownBy(() -> undecided.run(NAMES.fill("SELECT ${sql}.keep_locks()")))
+                            .isInstanceOf(SQLException.class));
+            while (!hasOrphan(0)) {
+                Thread.onSpinWait();
+            }
+            for (int n = 0; n < 20; n++) {
+                write("UPDATE people SET n = 3 WHERE id = 1");
+            }
+            assertThat(hasOrphan(0)).isTrue();
+            assertHeldUp("INSERT INTO people VALUES (4)");
+            rig.startAgent().awaitUntil(() -> seals(0).look().transactions().isEmpty());
+            rig.stopAgent();
+        }
+
+        next.texts(NAMES.fill("SELECT setval(${code}.slot(0), 100)"));
+        write("UPDATE people SET n = 4 WHERE id = 1");
+        rig.lose("UPDATE people SET n = 2 WHERE id = 2");
+        for (int n = 0; n < 20; n++) {
+            write("UPDATE people SET n = 5 WHERE id = 1");
+        }
+        assertThat(hasOrphan(0)).isTrue();
+        assertHeldUp("INSERT INTO people VALUES (4)");
+    }
+
+    private boolean hasOrphan(int link) throws SQLException {
+        return next.texts(NAMES.fill("SELECT ${code}.has_orphan(" + link + ")")).equals(List.of("t"));
     }
 
     @Test

@@ -56,6 +56,28 @@ class SourceTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
+            ALTER TYPE grade RENAME VALUE 'fair' TO 'good'
+            ALTER TYPE size ADD ATTRIBUTE depth integer
+            ALTER TABLE lids ALTER colour TYPE text USING upper(colour)
+            ALTER TABLE lids DISABLE TRIGGER USER
+            ALTER TABLE ${state}.versions DISABLE TRIGGER USER
+            UPDATE ${feed}.layouts SET source = source || jsonb_build_object('stale', true)
+            DELETE FROM ${state}.boot
+            """)
+    void anAnswerThatIsRememberedEndsWithAnyChange(String statement) throws SQLException {
+        try (Rig rig = new Rig(SCHEMA, Json.MAPPER.readTree("{\"boxes\": [\"id\"], \"lids\": [\"id\"]}")).adopt()) {
+            Source source = Indexed.feed(rig, PLAN.document()).source(Indexed.LAYOUT);
+            source.look(PLAN).orElseThrow().keeper().keep(new Mark("history", List.of(0L)));
+            assertThat(List.of(source.unchanged(), source.unchanged())).containsOnly(true);
+
+            rig.database.alter(rig.datasetShard().names().template().fill(statement));
+
+            assertThat(List.of(source.unchanged(), source.unchanged())).containsOnly(false);
+        }
+    }
+
     /** Any rewrite stores a default that the rows had yet to hold, and so alters that column in the catalog. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """

@@ -90,6 +90,27 @@ class WatchTest {
     }
 
     @Test
+    void aBeatInAnotherSessionIsNoCauseToReadTheCatalog() throws Throwable {
+        OwnServers.run(() -> {
+            try (Rig rig = adopted();
+                    Watched watched = new Watched(rig)) {
+                watched.rest();
+                try (var _ = watched.server.brief()) {
+                    watched.restWithWrites();
+                }
+                watched.restWithWrites();
+
+                try (var _ = watched.server.brief()) {
+                    rig.database.alter("COMMENT ON TABLE events IS 'alters no relation'");
+                    assertThat(watched.isStirred()).isFalse();
+                    rig.database.alter("ALTER TABLE events ADD note text");
+                    assertThat(watched.isStirred()).isTrue();
+                }
+            }
+        });
+    }
+
+    @Test
     void itTellsOfAMisfitAndWaitsForNoLock() throws SQLException {
         try (Rig rig = adopted().expand(PLAN).copy().verify();
                 Watched watched = new Watched(rig);
@@ -149,6 +170,13 @@ class WatchTest {
             }
             // Until the question is prepared, and no longer seems to have been parsed anew at each beat.
             for (int beats = 0; beats < 2 * SessionSettings.RUNS_BEFORE_PREPARING; beats++) {
+                isStirred();
+            }
+        }
+
+        void restWithWrites() throws SQLException {
+            for (int beats = 0; beats < 2 * SessionSettings.RUNS_BEFORE_PREPARING; beats++) {
+                rig.database.write("SELECT pg_current_xact_id()");
                 isStirred();
             }
         }

@@ -16,7 +16,10 @@ class WorkQueueTest {
 
     @Test
     void theSecondWaitsForTheFirst() throws InterruptedException {
-        WorkQueue queue = new WorkQueue(1, Duration.ofMinutes(2));
+        assertTheSecondWaits(new WorkQueue(1, Duration.ofMinutes(2)));
+    }
+
+    private void assertTheSecondWaits(WorkQueue queue) throws InterruptedException {
         Thread second = new Thread(() -> queue.inTurn(() -> done.add("second")));
         queue.inTurn(() -> {
             second.start();
@@ -49,6 +52,12 @@ class WorkQueueTest {
             other.join(Duration.ofMinutes(1));
         }
         assertThat(done).containsExactly("met 1", "met 1");
+    }
+
+    @Test
+    void underStrainOneGoesAtATime() throws InterruptedException {
+        WorkQueue queue = new WorkQueue(8, 1, Duration.ofMinutes(2), () -> true);
+        assertTheSecondWaits(queue);
     }
 
     @Test

@@ -37,7 +37,10 @@ public final class DeferredDrops {
 
     private static String shelveSchemas(String... schemas) {
         String names = Sql.textArray(List.of(schemas));
-        return triggers("pronamespace IN (SELECT to_regnamespace(name) FROM unnest(" + names + ") name)")
+        String going = " = ANY (SELECT to_regnamespace(name) FROM unnest(" + names + ") name)";
+        // A trigger of a table that goes along does no harm, and a backup may hold that table.
+        return triggers("pronamespace" + going
+                        + " AND NOT EXISTS (SELECT FROM pg_class WHERE oid = tgrelid AND relnamespace" + going + ")")
                 + SCOPE.with("schemas", names).with("unpin", unpinning(schemas)).render("catalog/shelf#schemas");
     }
 

@@ -109,14 +109,27 @@ public record DropTarget(String table, @Nullable String column) {
                         "point them at the new tables, or drop them, before contract"));
     }
 
-    /** The statements that drop these. They never cascade, and first hand over the sequences that others draw from. */
+    /**
+     * The statements that drop these, for the session's open transaction. They never cascade, and first hand over the sequences that
+     * others draw from.
+     */
     public static String drop(Session session, Names names, List<DropTarget> doomed) {
+        keepVacuumFromReferred(session, names, doomed);
         List<SharedSequence> shared = session.records(
                 template(names).render("catalog/catalog#shared_sequences"), SharedSequence.class, Json.text(doomed));
         Map<String, List<SharedSequence>> bySequence =
                 shared.stream().collect(Collectors.groupingBy(SharedSequence::sequence));
         return requireNoReplication(doomed) + "\n" + Sql.lines(bySequence.values(), DropTarget::handOver) + "\n"
                 + dropStatements(doomed);
+    }
+
+    /** Dropping a foreign key locks the table that it refers to, and waits too briefly for autovacuum to give way. */
+    private static void keepVacuumFromReferred(Session session, Names names, List<DropTarget> doomed) {
+        List<String> referred = session.texts(template(names).render("catalog/catalog#referred"), Json.text(doomed));
+        if (!referred.isEmpty()) {
+            session.execute(
+                    names.template().with("tables", String.join(", ", referred)).render("shard/locks#weakly"));
+        }
     }
 
     /** For a whole database. Whatever depends on its tables has moved with them. */

@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres.catalog;
 
 import dev.switchback.stores.api.Environment;
+import dev.switchback.stores.postgres.jdbc.RepeatedRows;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Sql;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
@@ -35,6 +36,8 @@ public record Environments(boolean ofAGroup, boolean whole, List<String> tables,
             "array_nulls",
             "transform_null_equals");
 
+    private static final RepeatedRows<Environment.Trait> LATELY_READ = new RepeatedRows<>(Environment.Trait[].class);
+
     public static String subjectOf(String setting) {
         return "the setting " + setting.toLowerCase(Locale.ROOT);
     }
@@ -62,7 +65,7 @@ public record Environments(boolean ofAGroup, boolean whole, List<String> tables,
             values = values.with(part, "\n" + values.render(QUERIES + part) + "\n");
         }
         List<Environment.Trait> traits =
-                new ArrayList<>(session.records(values.render(QUERIES + "traits"), Environment.Trait.class));
+                new ArrayList<>(LATELY_READ.answerTo(values.render(QUERIES + "traits"), session));
         if (whole) {
             traits.addAll(ExtensionRows.traits(session));
         }

@@ -1,6 +1,8 @@
 package dev.switchback.stores.postgres.index;
 
+import dev.switchback.protocol.LayoutId;
 import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.codegen.drift.Facts;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.shard.DatasetShard;
@@ -8,6 +10,8 @@ import dev.switchback.stores.postgres.shard.FeedFormat;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +21,7 @@ final class FeedCalls {
 
     private final DatasetShard datasetShard;
     private final SqlTemplate template;
+    private final Map<LayoutId, String> unchangedAt = new ConcurrentHashMap<>();
     private volatile boolean installed;
 
     FeedCalls(DatasetShard datasetShard) {
@@ -39,6 +44,27 @@ final class FeedCalls {
             installed = false;
             throw e;
         }
+    }
+
+    /** By layout: the digest of its source at which that was last found unchanged. */
+    Map<LayoutId, String> unchangedAt() {
+        return unchangedAt;
+    }
+
+    /** For a call that reads the facts, and is made again and again. False under functions that know none. */
+    boolean noteFacts(Session session) {
+        if (!Facts.areKept(session, datasetShard.names())) {
+            return false;
+        }
+        try {
+            session.query(template.render("index/feed_sources#note_facts"), _ -> true);
+        } catch (StoreException e) {
+            // A server that takes no writes is searched all the same.
+            if (e.kind() == StoreException.Kind.LOST || e.kind() == StoreException.Kind.UNREACHABLE) {
+                throw e;
+            }
+        }
+        return true;
     }
 
     /** For work that may come before any traffic or look has brought the schema up to date. */

@@ -182,20 +182,37 @@ public record FeedInstaller(DatasetShard datasetShard) {
 
     /** Creates the schema if need be, and gives the values for its templates. */
     private SqlTemplate prepare(Session session) {
-        Keys.useOwnOperators(session, datasetShard.names(), List.of());
-        SearchPath.guard(session);
-        Keys keys = Keys.installed(session, datasetShard.names(), datasetShard.slicing());
-        SqlTemplate template =
-                Errors.addTo(keys.template()).with("pinned", Blueprint.PINNED).with("dataErrors", Errors.DATA_ERRORS);
-        if (!FeedFormat.exists(session, datasetShard.names())) {
+        SqlTemplate template = templateFor(session);
+        boolean isNew = !FeedFormat.exists(session, datasetShard.names());
+        if (isNew) {
             RecordForm.showEnums(session, datasetShard.names());
             session.execute(FeedFormat.withPasses(template)
                     .with("format", FeedFormat.FIRST)
+                    .with("landedInOutbox", template.render("index/feed#landed_in_outbox"))
                     .render("index/feed#schema"));
         }
         FeedFormat.upgrade(session, datasetShard);
+        if (isNew) {
+            FeedFormat.addPosters(session, template);
+        }
         new DumpAndPublicationRights(session, datasetShard.names()).afterCreatingOurs();
         return template;
+    }
+
+    /** For a schema that an earlier release made. It locks the outbox, so it has a transaction of its own. */
+    void addPosters(Session session) {
+        if (session.isTrue(datasetShard.names().template().render("index/feed_posters#are_missing"))) {
+            session.begin("");
+            FeedFormat.addPosters(session, templateFor(session));
+            session.commit("");
+        }
+    }
+
+    private SqlTemplate templateFor(Session session) {
+        Keys.useOwnOperators(session, datasetShard.names(), List.of());
+        SearchPath.guard(session);
+        Keys keys = Keys.installed(session, datasetShard.names(), datasetShard.slicing());
+        return Errors.addTo(keys.template()).with("pinned", Blueprint.PINNED).with("dataErrors", Errors.DATA_ERRORS);
     }
 
     /** Where a key has several spellings, its document is under the record's own, and each other one is given as deleted. */

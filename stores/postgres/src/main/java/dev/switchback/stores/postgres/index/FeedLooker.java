@@ -65,7 +65,7 @@ record FeedLooker(DatasetShard datasetShard, String index) {
     Seen look() {
         SqlTemplate template = datasetShard.names().template();
         try (Session session = datasetShard.server().background()) {
-            Optional<LookStart> start = LookStart.of(session, datasetShard.names());
+            Optional<LookStart> start = LookStart.besideTheDatasets(session, datasetShard.names());
             Optional<Long> number = start.map(LookStart::number);
             if (start.isEmpty()
                     || !(start.get().present().feed() || FeedFormat.exists(session, datasetShard.names()))) {

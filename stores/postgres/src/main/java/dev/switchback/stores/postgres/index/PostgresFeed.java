@@ -99,7 +99,7 @@ public final class PostgresFeed implements Feed {
 
     @Override
     public Watch watch() {
-        return new PostgresWatch(
+        return PostgresWatch.ofIndex(
                 datasetShard,
                 pulse,
                 template.with("index", Sql.literal(index))
@@ -182,6 +182,7 @@ public final class PostgresFeed implements Feed {
         try (Session session = datasetShard.server().background()) {
             session.execute(template.render("index/feed#forget_past_misfits"));
             session.execute(template.fill("VACUUM (SKIP_LOCKED, INDEX_CLEANUP on) ${feed}.outbox"));
+            new FeedInstaller(datasetShard).addPosters(session);
         }
     }
 

@@ -29,6 +29,9 @@ record PostgresSource(FeedCalls calls, DatasetShard datasetShard, LayoutId layou
 
     private static final Duration REPLY_LIMIT = Duration.ofSeconds(10);
 
+    /** Both are of one snapshot. */
+    private record Compared(boolean unchanged, @Nullable String digest) {}
+
     private record Difference(String kind, @Nullable String subject) {}
 
     private record Seen(
@@ -45,8 +48,27 @@ record PostgresSource(FeedCalls calls, DatasetShard datasetShard, LayoutId layou
 
     @Override
     public boolean unchanged() {
-        return calls.ifInstalled(session -> List.of(session.isTrue(statement("unchanged"), layout.value())))
-                .contains(true);
+        return calls.ifInstalled(session -> List.of(unchanged(session))).contains(true);
+    }
+
+    private boolean unchanged(Session session) {
+        // It is put back only if all goes well, since a restore may bring functions that know no digest.
+        String known = calls.unchangedAt().remove(layout);
+        if (known != null && session.texts(statement("digest"), layout.value()).contains(known)) {
+            calls.unchangedAt().put(layout, known);
+            return true;
+        }
+        String digest = calls.noteFacts(session) ? statement("digest") : "SELECT NULL WHERE ?::bigint > 0";
+        Compared now = session.records(
+                        "SELECT (%s) AS unchanged, (%s) AS digest".formatted(statement("unchanged"), digest),
+                        Compared.class,
+                        layout.value(),
+                        layout.value())
+                .getFirst();
+        if (now.unchanged() && now.digest() != null) {
+            calls.unchangedAt().put(layout, now.digest());
+        }
+        return now.unchanged();
     }
 
     @Override
@@ -187,6 +209,7 @@ record PostgresSource(FeedCalls calls, DatasetShard datasetShard, LayoutId layou
     private String statement(String name) {
         SqlTemplate template = datasetShard.names().template();
         return template.with("outdated", template.render("shard/shard#outdated"))
+                .with("versionsName", Sql.literal(datasetShard.names().state() + ".versions"))
                 .with("now", template.render("index/feed_sources#now"))
                 .render("index/feed_sources#" + name);
     }

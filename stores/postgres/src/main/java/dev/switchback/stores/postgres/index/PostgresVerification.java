@@ -10,6 +10,7 @@ import dev.switchback.stores.api.Verification;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.shard.DatasetShard;
 import dev.switchback.stores.postgres.sql.Sql;
+import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -63,8 +64,14 @@ record PostgresVerification(FeedCalls calls, DatasetShard datasetShard, LayoutId
     @Override
     public Optional<String> basis(long round) {
         return calls
-                .ifInstalled(session -> session.texts(
-                        datasetShard.names().template().render("index/feed_rounds#basis"), layout.value(), round))
+                .ifInstalled(session -> {
+                    SqlTemplate template = datasetShard.names().template();
+                    if (!session.isTrue(template.render("index/feed_rounds#has_begun"), layout.value(), round)) {
+                        return List.<String>of();
+                    }
+                    calls.noteFacts(session);
+                    return session.texts(template.render("index/feed_rounds#basis"), layout.value(), round);
+                })
                 .stream()
                 .findFirst();
     }

@@ -1,11 +1,13 @@
 package dev.switchback.stores.postgres.jdbc;
 
+import dev.switchback.protocol.orders.AgentReport;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,7 +28,9 @@ public final class ChangePoller {
     private static final int BEATS_BETWEEN_GLANCES = 5;
 
     /** The server tells at once of an altered relation or function, but it takes reading the catalog to find an altered type or role. */
-    private static final Duration BETWEEN_READINGS = Duration.ofSeconds(1);
+    private static final int BEATS_BETWEEN_READINGS = 5;
+
+    private static final int MOST_PARSINGS = 64;
 
     private static final int RESTS_FOR_A_READING = 50;
 
@@ -40,10 +44,14 @@ public final class ChangePoller {
     private Beat last = new Beat("", "", 0, "");
     private long configuredMicros;
     private long beats;
+    private volatile Duration interval = AgentReport.INTERVAL;
     private List<Subjects> asked = List.of();
     private Object[] parameters = {};
     private String question = "";
     private Reading reading = new Reading(last, 0);
+
+    /** Each session has parsed the question at a time of its own. The catalog has been read since each of these. */
+    private final Set<String> parsingsRead = new HashSet<>();
 
     /** The last reading of the catalog, with the beat just before it. */
     private record Reading(Beat beat, long nextNanos) {}
@@ -68,6 +76,20 @@ public final class ChangePoller {
         Listener listener = new Listener(subjects, glance, changed);
         listeners.add(listener);
         return listener;
+    }
+
+    boolean hasListeners() {
+        return !listeners.isEmpty();
+    }
+
+    /** How far apart its beats are from now on. */
+    void beatsComeEvery(Duration time) {
+        interval = time;
+    }
+
+    /** Has the listeners hear again of a change that they have yet to take, with no question. */
+    void remind() {
+        listeners.forEach(Listener::tell);
     }
 
     /** Begins the next question, unless the last is unanswered. */
@@ -124,11 +146,15 @@ public final class ChangePoller {
             long began = clockNanos.getAsLong();
             Map<String, Long> sums = catalog(session);
             all.forEach(each -> each.noteCatalog(sums));
+            if (anew || parsingsRead.size() >= MOST_PARSINGS) {
+                parsingsRead.clear();
+            }
+            parsingsRead.add(beat.parsed());
             reading = new Reading(
                     beat,
                     began
                             + Math.max(
-                                    BETWEEN_READINGS.toNanos(),
+                                    interval.toNanos() * BEATS_BETWEEN_READINGS,
                                     (clockNanos.getAsLong() - began) * RESTS_FOR_A_READING));
         }
         if (++beats % BEATS_BETWEEN_GLANCES == 0 || anew || !beat.snapshot().equals(last.snapshot())) {
@@ -149,8 +175,7 @@ public final class ChangePoller {
 
     private boolean isReadingDue(Beat beat) {
         return !beat.snapshot().equals(reading.beat().snapshot())
-                && (!beat.parsed().equals(reading.beat().parsed())
-                        || clockNanos.getAsLong() - reading.nextNanos() >= 0);
+                && (!parsingsRead.contains(beat.parsed()) || clockNanos.getAsLong() - reading.nextNanos() >= 0);
     }
 
     private Map<String, Long> catalog(Session session) {

@@ -38,6 +38,7 @@ final class KeptLocks {
 
     private final Supplier<Session> sessions;
     private final Supplier<Session> briefSessions;
+    private final SharedCall<Object, Set<String>> looks = new SharedCall<>(Duration.ZERO, Duration.ofSeconds(1));
 
     /** Each handoff's holders, as kept_locks.sql names them. Several links may have seen the same. */
     private final Map<Object, Set<String>> holders = new HashMap<>();
@@ -54,8 +55,8 @@ final class KeptLocks {
     }
 
     /** Returns once it has them, but for those that somebody has here already. */
-    void keepThoseOf(Supplier<Session> before) {
-        Set<String> held = heldIn(before);
+    void keepThoseOf(KeptLocks before) {
+        Set<String> held = before.heldHere();
         if (held.isEmpty()) {
             return;
         }
@@ -67,19 +68,22 @@ final class KeptLocks {
         }
     }
 
-    private static Set<String> heldIn(Supplier<Session> store) {
-        try (Session session = store.get()) {
-            return Set.copyOf(session.texts(SCOPE.render("jdbc/kept_locks#held")));
-        }
+    /** A server's links all ask at once, and each look holds up all of its sessions. */
+    private Set<String> heldHere() {
+        return looks.ask(KeptLocks.class, () -> {
+            try (Session session = briefSessions.get()) {
+                return Set.copyOf(session.texts(SCOPE.render("jdbc/kept_locks#held")));
+            }
+        });
     }
 
-    private void watch(Object handoff, Set<String> atFirst, Supplier<Session> before) {
+    private void watch(Object handoff, Set<String> atFirst, KeptLocks before) {
         Set<String> left = new HashSet<>(atFirst);
-        for (int looks = 0, failures = 0; !left.isEmpty(); looks++) {
-            LockSupport.parkNanos((looks < EARLY_LOOKS && failures == 0 ? AT_FIRST : LATER).toNanos());
+        for (int turns = 0, failures = 0; !left.isEmpty(); turns++) {
+            LockSupport.parkNanos((turns < EARLY_LOOKS && failures == 0 ? AT_FIRST : LATER).toNanos());
             try {
                 if (failures < MOST_FAILURES) {
-                    left.retainAll(heldIn(before));
+                    left.retainAll(before.heldHere());
                 } else {
                     left.clear();
                 }

@@ -6,6 +6,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Properties;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import org.postgresql.ds.PGSimpleDataSource;
 import org.postgresql.util.PSQLState;
 
@@ -14,17 +15,28 @@ import org.postgresql.util.PSQLState;
  * the level -1, for good. This one then starts afresh. Naming a level would leave it in a pooler's sessions.
  */
 final class Pool implements AutoCloseable {
+    /** Each pool would have a thread of its own for this, and an agent has five pools for each server. */
+    private static final ScheduledThreadPoolExecutor HOUSEKEEPING = housekeeping();
+
     private final HikariConfig config;
     private final Turns turns;
     private volatile HikariDataSource source;
 
     Pool(HikariConfig config) {
         this.config = config;
+        config.setScheduledExecutor(HOUSEKEEPING);
         if (config.getDataSourceProperties().containsKey("targetServerType")) {
             config.setDataSource(new Searching());
         }
         this.turns = new Turns(config.getMaximumPoolSize());
         this.source = new HikariDataSource(config);
+    }
+
+    private static ScheduledThreadPoolExecutor housekeeping() {
+        ScheduledThreadPoolExecutor clock = new ScheduledThreadPoolExecutor(
+                2, Thread.ofPlatform().name("pools-", 0).daemon().factory());
+        clock.setRemoveOnCancelPolicy(true);
+        return clock;
     }
 
     HikariConfig config() {

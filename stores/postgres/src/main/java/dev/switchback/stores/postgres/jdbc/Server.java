@@ -68,6 +68,7 @@ public final class Server implements AutoCloseable {
     private final UnclaimedSessions unclaimedSessions;
     private final PortClaims routers;
     private final KeptLocks keptLocks;
+    private final SharedCall<Object, List<String>> looksAtTransactions;
     private final LostCalls lostCalls;
     private final Scout scout;
     private final ReservedConnection reservedConnection;
@@ -114,6 +115,7 @@ public final class Server implements AutoCloseable {
         pings = new Pings(pool(url, PING_CONNECTIONS, Duration.ofSeconds(10), Duration.ofMinutes(10)));
         unclaimedSessions = new UnclaimedSessions(this::briefUnconfirmed, routers);
         this.routers = routers;
+        looksAtTransactions = new SharedCall<>(Duration.ofMillis(5), LONGEST_ROUTINE_TURN);
         keptLocks = new KeptLocks(this::apart, this::briefUnconfirmed);
         silentSessions = new SilentSessions(this::briefUnconfirmed, unclaimedSessions);
         reservedConnection = new ReservedConnection(courier);
@@ -136,6 +138,7 @@ public final class Server implements AutoCloseable {
         unclaimedSessions = whole.unclaimedSessions;
         routers = whole.routers;
         keptLocks = whole.keptLocks;
+        looksAtTransactions = whole.looksAtTransactions;
         lostCalls = whole.lostCalls;
         scout = whole.scout;
         reservedConnection = whole.reservedConnection;
@@ -223,7 +226,7 @@ public final class Server implements AutoCloseable {
 
     /** See {@link KeptLocks}. */
     public void keepLocksOf(Server before) {
-        keptLocks.keepThoseOf(before::briefUnconfirmed);
+        keptLocks.keepThoseOf(before.keptLocks);
     }
 
     public PortClaims routers() {
@@ -521,6 +524,15 @@ public final class Server implements AutoCloseable {
                     ? SQLExceptionOverride.Override.MUST_EVICT
                     : SQLExceptionOverride.Override.CONTINUE_EVICT;
         }
+    }
+
+    /** As {@link LockHolder#transaction} names them. All of a server's links may wait for the same ones, and each look holds up its sessions. */
+    public List<String> runningTransactions() {
+        return looksAtTransactions.ask(Server.class, () -> {
+            try (Session session = brief()) {
+                return session.texts("SELECT DISTINCT virtualtransaction FROM pg_locks");
+            }
+        });
     }
 
     /** To be called again and again, for as long as a step waits for these. */

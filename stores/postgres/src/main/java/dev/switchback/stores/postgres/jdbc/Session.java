@@ -10,6 +10,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -38,6 +39,7 @@ public final class Session implements AutoCloseable {
     private ConfirmedReads.@Nullable Seen seen;
     private @Nullable Envelope envelope;
     private String condition = "";
+    private List<?> parametersOfCondition = List.of();
     private boolean began;
     private boolean watchesRoom;
     private boolean keepsItsPlace;
@@ -99,7 +101,7 @@ public final class Session implements AutoCloseable {
      * @param first one query
      * @param last statements that end with a query of one row
      */
-    public record Envelope(String first, String last, Row<?> readerOfLast) {}
+    public record Envelope(String first, List<?> parametersOfFirst, String last, Row<?> readerOfLast) {}
 
     /**
      * A parameter that may be null, for a query in an {@link Envelope}. The driver has the server describe a statement with a
@@ -120,7 +122,8 @@ public final class Session implements AutoCloseable {
     }
 
     /** The next {@link #query} goes out behind this one, and is not run if this one fails. */
-    public void require(String query) {
+    public void require(String query, Object... parameters) {
+        parametersOfCondition = List.of(parameters);
         condition = query + ";\n";
     }
 
@@ -201,9 +204,13 @@ public final class Session implements AutoCloseable {
         Envelope around = envelope;
         envelope = null;
         String first = condition;
+        List<@Nullable Object> all = new ArrayList<>(parametersOfCondition);
+        all.addAll(around == null ? List.of() : around.parametersOfFirst());
+        all.addAll(Arrays.asList(parameters));
         condition = "";
+        parametersOfCondition = List.of();
         if (around == null) {
-            return query(first + sql, parameters, statement -> {
+            return query(first + sql, all.toArray(), statement -> {
                 if (!first.isEmpty()) {
                     statement.getMoreResults();
                 }
@@ -212,7 +219,7 @@ public final class Session implements AutoCloseable {
         }
         began = true;
         String enclosed = opening("") + first + around.first() + ";\n" + sql + ";\n" + around.last();
-        return query(enclosed, parameters, statement -> {
+        return query(enclosed, all.toArray(), statement -> {
             List<ResultSet> results = new ArrayList<>();
             while (statement.getMoreResults(Statement.KEEP_CURRENT_RESULT) || statement.getUpdateCount() >= 0) {
                 Optional.ofNullable(statement.getResultSet()).ifPresent(results::add);

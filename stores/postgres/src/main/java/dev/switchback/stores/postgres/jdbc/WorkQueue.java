@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -12,6 +13,10 @@ import java.util.function.Supplier;
  * rest. It guards nothing, so a turn that lasts long, as behind a lock or on a server that hangs, stops counting.
  */
 public final class WorkQueue {
+    /** On a machine with no processor free, any turn is long. */
+    private static final int LONGER_UNDER_STRAIN = 5;
+
+    private final BooleanSupplier strained;
     private final int atOnce;
     private final int mostWaves;
     private final Duration longestTurn;
@@ -36,6 +41,12 @@ public final class WorkQueue {
 
     /** More go at once where a crowd would otherwise take over {@code mostWaves} turns. */
     public WorkQueue(int atOnce, int mostWaves, Duration longestTurn) {
+        this(atOnce, mostWaves, longestTurn, () -> false);
+    }
+
+    /** Only one goes while the clients are {@code strained}. */
+    public WorkQueue(int atOnce, int mostWaves, Duration longestTurn, BooleanSupplier strained) {
+        this.strained = strained;
         this.mostWaves = mostWaves;
         this.atOnce = atOnce;
         this.longestTurn = longestTurn;
@@ -66,12 +77,13 @@ public final class WorkQueue {
 
     private synchronized Turn begin() {
         try {
-            while (turns.size() >= Math.max(atOnce, Math.ceilDiv(crowd, mostWaves))) {
-                long left = longestTurn.toNanos() - (System.nanoTime() - turns.getFirst().beganNanos);
+            while (turns.size() >= (strained.getAsBoolean() ? 1 : Math.max(atOnce, Math.ceilDiv(crowd, mostWaves)))) {
+                long left = longestTurn.toNanos() * (strained.getAsBoolean() ? LONGER_UNDER_STRAIN : 1)
+                        - (System.nanoTime() - turns.getFirst().beganNanos);
                 if (left <= 0) {
                     turns.removeFirst();
                 } else {
-                    TimeUnit.NANOSECONDS.timedWait(this, left);
+                    TimeUnit.NANOSECONDS.timedWait(this, Math.min(left, longestTurn.toNanos()));
                 }
             }
         } catch (InterruptedException stopping) {

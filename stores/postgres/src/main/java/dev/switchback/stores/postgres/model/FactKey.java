@@ -20,7 +20,15 @@ public record FactKey(String holder, String kind, String name) {
         return OF_THE_HOLDER_ITSELF.contains(kind);
     }
 
+    /** Every table has this fact, which lists whatever could hide its rows from us. */
+    public boolean concernsHiddenRows() {
+        return kind.equals("blind spots");
+    }
+
     public String label() {
+        if (concernsHiddenRows()) {
+            return "the inheritance or row security of " + holder;
+        }
         if (isTheHolder()) {
             return "the " + kind + " " + holder;
         }

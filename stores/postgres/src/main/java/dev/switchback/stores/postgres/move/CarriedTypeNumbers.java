@@ -4,6 +4,7 @@ import dev.switchback.protocol.Json;
 import dev.switchback.protocol.routing.TypeNumbering;
 import dev.switchback.protocol.spec.Link;
 import dev.switchback.protocol.spec.Slicing;
+import dev.switchback.stores.api.Fences;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.ArrayList;
@@ -18,7 +19,7 @@ record CarriedTypeNumbers(PostgresSide to) {
 
     record Type(String name, long number) {}
 
-    void take() {
+    void take(Fences.Occasion occasion) {
         SqlTemplate template = to.datasetShard().names().template();
         List<Type> theirs;
         List<TypeNumbering.Stored> numberings = new ArrayList<>();
@@ -35,8 +36,9 @@ record CarriedTypeNumbers(PostgresSide to) {
             numberings.add(new TypeNumbering.Stored(peer, Map.of()));
         }
         try (Session session = to.datasetShard().server().foreground()) {
-            // A rollback does not wait for an upgrade, and the old store's own numbers are the first ones.
-            if (to.move().isOld() && !keepsNumbers(session)) {
+            // Only a cutover can wait for an upgrade. A readmit ends an outage, and the old store's numbers are the
+            // first ones.
+            if ((to.move().isOld() || occasion == Fences.Occasion.READMIT) && !keepsNumbers(session)) {
                 return;
             }
             Map<String, Long> own = session.records(template.render(QUERIES + "types"), Type.class).stream()

@@ -17,6 +17,9 @@ final class JointSteps {
     /** For a link whose other store has fallen silent. The rest arrive within moments of each other. */
     static final Duration PATIENCE = Duration.ofSeconds(1);
 
+    private static final Duration PATIENCE_FOR_A_LINK = Duration.ofMillis(3);
+    private static final int MOST_LINKS_THAT_COUNT = 64;
+
     final Duration patience;
 
     /** Each gives the fences by link, and none for the links that must take the step by themselves. */
@@ -52,11 +55,14 @@ final class JointSteps {
             return parts.stream().map(Part::link).distinct().sorted().toList();
         }
 
+        /** A try that fails has every link prepare again, so the more they are the longer it waits. */
         static LockAttempt mostPatient(List<Part> parts) {
-            return parts.stream()
+            LockAttempt most = parts.stream()
                     .map(Part::attempt)
                     .max(Comparator.comparing(LockAttempt::patience))
                     .orElseThrow();
+            return most.needing(PATIENCE_FOR_A_LINK.multipliedBy(Math.min(parts.size(), MOST_LINKS_THAT_COUNT)))
+                    .insisting();
         }
     }
 

@@ -11,6 +11,7 @@ import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.CodeVersion;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.move.JointSteps.Part;
+import dev.switchback.stores.postgres.move.copy.PostgresLoads;
 import dev.switchback.stores.postgres.move.schema.LateKeys;
 import dev.switchback.stores.postgres.shard.DatasetShard;
 import dev.switchback.stores.postgres.shard.LateRules;
@@ -26,6 +27,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Calls the functions of move_fences.sql and the statements of move_suspension.sql, on the sessions that traffic keeps warm, since clients wait for each step. */
@@ -66,7 +68,7 @@ public final class PostgresFences implements Fences {
         this.move = side.move();
         this.link = side.link();
         this.template = datasetShard.names().template().with("link", link);
-        this.standing = template.render("move/move_fences#standing");
+        this.standing = template.with("link", "?").render("move/move_fences#standing");
         this.mirrorEpochs = template.render("move/move_fences#mirror_epochs");
     }
 
@@ -132,7 +134,16 @@ public final class PostgresFences implements Fences {
 
     @Override
     public Standing beginReadmit(Epoch epoch, String boot, LockAttempt attempt) {
+        noteEarlierServing();
         return step("begin_readmit(?, ?, ?, ?)", millis(attempt), link, epoch.value(), boot);
+    }
+
+    @Override
+    public boolean giveUpOldStore(Epoch epoch, String boot) {
+        try (Session session = datasetShard.server().foreground()) {
+            return !session.texts(template.render("move/move_fences#give_up_old"), epoch.value(), boot)
+                    .isEmpty();
+        }
     }
 
     @Override
@@ -158,6 +169,7 @@ public final class PostgresFences implements Fences {
         if (!move.isOld()) {
             new OwedValues(datasetShard).sendAll(link, side.ending());
         }
+        noteEarlierServing();
         Standing closed = jointly(
                 steps.closes,
                 new Part(link, epochs, attempt),
@@ -168,6 +180,12 @@ public final class PostgresFences implements Fences {
             side.peer().server().keepLocksOf(datasetShard.server());
         }
         return closed;
+    }
+
+    private void noteEarlierServing() {
+        if (!move.isOld() && move.transplant().isOfAnEarlierRelease()) {
+            new PostgresLoads(datasetShard, link).noteServing();
+        }
     }
 
     @Override
@@ -358,7 +376,12 @@ public final class PostgresFences implements Fences {
     }
 
     private Optional<Standing> read(Session session, String isThisMove, Object... parameters) {
-        return session.records(standing + whereMove(isThisMove), Standing.class, parameters).stream()
+        return session
+                .records(
+                        standing + whereMove(isThisMove),
+                        Standing.class,
+                        Stream.concat(Stream.of(link), Stream.of(parameters)).toArray())
+                .stream()
                 .findFirst();
     }
 

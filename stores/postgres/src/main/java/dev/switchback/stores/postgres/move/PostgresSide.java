@@ -3,6 +3,7 @@ package dev.switchback.stores.postgres.move;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.spec.Layout;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.stores.api.Contents;
@@ -27,6 +28,7 @@ import dev.switchback.stores.postgres.catalog.ExtensionRows;
 import dev.switchback.stores.postgres.catalog.Preparing;
 import dev.switchback.stores.postgres.catalog.WholeDatabase;
 import dev.switchback.stores.postgres.codegen.drift.Facts;
+import dev.switchback.stores.postgres.codegen.move.PreloadCode;
 import dev.switchback.stores.postgres.codegen.record.Keyless;
 import dev.switchback.stores.postgres.jdbc.CommitMode;
 import dev.switchback.stores.postgres.jdbc.Server;
@@ -34,6 +36,7 @@ import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Alteration;
 import dev.switchback.stores.postgres.model.CodeVersion;
 import dev.switchback.stores.postgres.model.Installed;
+import dev.switchback.stores.postgres.model.KeptAmendment;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.move.copy.PostgresContents;
 import dev.switchback.stores.postgres.move.copy.PostgresCopies;
@@ -254,7 +257,7 @@ public record PostgresSide(
             if (!move.isOld()) {
                 newShardCheck.accept(orders);
             }
-            new MoveInstaller(datasetShard, asOrdered(orders), attempt).install(orders);
+            new MoveInstaller(datasetShard, asPeerHasIt(orders), attempt).install(orders);
             made.set(true);
         });
         if (made.get() && !move.isOld()) {
@@ -287,8 +290,8 @@ public record PostgresSide(
     }
 
     @Override
-    public void takeTypeNumbers() {
-        new CarriedTypeNumbers(this).take();
+    public void takeTypeNumbers(Fences.Occasion occasion) {
+        new CarriedTypeNumbers(this).take(occasion);
     }
 
     @Override
@@ -361,22 +364,48 @@ public record PostgresSide(
     private boolean buildForAll() {
         SqlTemplate template =
                 datasetShard.names().template().with("layout", move.layout().id());
+        boolean isCopied;
         try (Session session = datasetShard.server().background()) {
-            if (!session.isTrue(template.render("move/move_ranges#all_copied"))) {
+            isCopied = session.isTrue(template.render("move/move_ranges#all_copied"));
+            if (!isCopied && !session.isTrue(PreloadCode.render(template, "all_loaded"))) {
                 return false;
             }
+        }
+        if (!isCopied) {
+            buildBesideTheCatchUp(template);
+            return false;
         }
         return Builder.alone(datasetShard.server(), datasetShard.names(), session -> {
             if (!session.isTrue(template.fill("SELECT NOT built AND layout = ${layout} FROM ${move}.move"))) {
                 return "";
             }
             move.transplant().indexes().forEach(index -> Builder.build(session, index));
-            List<String> tables =
-                    Installed.read(session, datasetShard.names()).orElseThrow().tables();
-            session.execute("ANALYZE " + String.join(", ", tables));
+            if (!session.isTrue(PreloadCode.render(template, "is_indexed"))) {
+                analyze(session);
+            }
             return Facts.agreeOnBuiltIndexes(session, datasetShard.names())
                     + template.fill("UPDATE ${move}.move SET built = true WHERE layout = ${layout};");
         });
+    }
+
+    /** The materialized views, which follow the indexes in that list, must wait for the latest rows. */
+    private void buildBesideTheCatchUp(SqlTemplate template) {
+        Builder.alone(datasetShard.server(), datasetShard.names(), session -> {
+            if (session.isTrue(PreloadCode.render(template, "is_indexed"))) {
+                return "";
+            }
+            move.transplant().indexes().stream()
+                    .takeWhile(index -> index.create().startsWith("CREATE INDEX CONCURRENTLY"))
+                    .forEach(index -> Builder.build(session, index));
+            analyze(session);
+            return PreloadCode.render(template, "note_indexed");
+        });
+    }
+
+    private void analyze(Session session) {
+        List<String> tables =
+                Installed.read(session, datasetShard.names()).orElseThrow().tables();
+        session.execute("ANALYZE " + String.join(", ", tables));
     }
 
     @Override
@@ -446,6 +475,20 @@ public record PostgresSide(
     public void addRules(DatasetOrders orders, LockAttempt attempt) {
         new CarriedRules(datasetShard).add(asOrdered(orders).amendment(), attempt);
         new LateKeys(datasetShard).finish(attempt);
+    }
+
+    /** The controllers hear of a deploy only while both stores answer. */
+    private Move asPeerHasIt(DatasetOrders orders) {
+        Move ordered = asOrdered(orders);
+        if (!WholeDatabase.isHeldBy(move.layout())
+                || Objects.requireNonNull(orders.migration()).stage() != MigrationOrders.Stage.MIRRORING) {
+            return ordered;
+        }
+        try (Session session = peer.server().brief()) {
+            return KeptAmendment.untoldDeploy(session, peer.names(), ordered.design(), ordered.amendment())
+                    .map(ordered::under)
+                    .orElse(ordered);
+        }
     }
 
     /** An amendment changes a move's orders while its sides stay open. */

@@ -94,8 +94,9 @@ final class AlterationSurvey {
     }
 
     Alteration alteration() {
+        Alteration.Deployed deployed = Alteration.of(request.earlier()).deployed();
         return new Alteration(
-                Alteration.FORMAT,
+                Alteration.formatFor(deployed),
                 List.copyOf(columns),
                 List.copyOf(rules),
                 carried,
@@ -105,7 +106,8 @@ final class AlterationSurvey {
                 droppedColumns,
                 annexes,
                 List.copyOf(widenings),
-                surveys);
+                surveys,
+                deployed);
     }
 
     /** In words. */

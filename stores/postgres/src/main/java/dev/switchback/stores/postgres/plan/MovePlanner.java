@@ -180,7 +180,7 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
                 .toList();
         oneDrawer.forEach(
                 blocker -> remarks.note("A sequence that goes on where it is rules out a canary: " + blocker.next()));
-        if (request.layout().holdsAGroup()) {
+        if (request.layout().holdsAGroup() && !WholeDatabase.isHeldBy(request.layout())) {
             remarks.note(MoveCode.LIMITS);
         }
 
@@ -189,7 +189,7 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
                 .flatMap(each -> each.mapping().roots().stream())
                 .mapToLong(root -> root.table().rows())
                 .sum();
-        return new Preview(
+        PlanPreview preview = new Preview(
                         request.plan(),
                         List.of(outcome.sample()),
                         records,
@@ -205,6 +205,15 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
                                         .filter(warning -> warning.code().equals(Crossings.NO_CANARY))
                                         .findFirst()
                                         .orElse(null)));
+        if (!request.layout().holdsAGroup()) {
+            return preview;
+        }
+        GroupSize size = inspector.onShard(
+                store,
+                0,
+                (session, _) -> GroupSize.of(
+                        session.begin("READ ONLY"), origin.mapping().tableNames()));
+        return preview.withEstimates(size.bytes(), size.seconds());
     }
 
     /** For each sequence, its state on each old shard. */
@@ -316,14 +325,7 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
                 IntStream.range(0, target.shards().size())
                         .mapToObj(shard -> Sql.lines(blocks, block -> block.onNewShard(shard)))
                         .toList(),
-                Stream.concat(
-                                origin.cargo().afterCopy().stream()
-                                        .map(index -> new MoveSchema.Index(
-                                                index.qualifiedName(),
-                                                index.sql()
-                                                        .replaceFirst("^CREATE INDEX", "CREATE INDEX CONCURRENTLY"))),
-                                origin.remainder().refreshes(origin.cargo()).stream())
-                        .toList(),
+                origin.lateIndexes(),
                 outcome.atContract(),
                 Sql.script(List.of(origin.triggers().guard(), Sql.lines(blocks, SequenceBlock::capOld))),
                 Sql.script(List.of(origin.triggers().restore(), Sql.lines(blocks, SequenceBlock::uncapOld))),

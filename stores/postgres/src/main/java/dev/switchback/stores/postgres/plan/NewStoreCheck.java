@@ -9,6 +9,7 @@ import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.CodeVersion;
 import dev.switchback.stores.postgres.model.Installed;
+import dev.switchback.stores.postgres.model.KeptAmendment;
 import dev.switchback.stores.postgres.model.MoveSchema;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Refusals;
@@ -41,7 +42,10 @@ public final class NewStoreCheck {
                 .onEveryShard(
                         request.store(),
                         (session, _) -> CodeVersion.readIn(request.move().design(), session, names)
-                                .aheadOf(request.amendment()))
+                                .aheadOf(request.amendment())
+                                .filter(_ -> KeptAmendment.untoldDeploy(
+                                                session, names, request.move().design(), request.amendment())
+                                        .isEmpty()))
                 .stream()
                 .flatMap(Optional::stream)
                 .distinct()

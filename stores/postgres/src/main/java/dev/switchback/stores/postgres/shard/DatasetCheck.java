@@ -124,7 +124,7 @@ public record DatasetCheck(DatasetSpec dataset, StoreSpec store) {
             }
         }
         refusals.throwIfAny();
-        requirePlacement(session, mapping.root(), slicing, shard);
+        requirePlacement(session, mapping.root().table(), slicing, shard);
         return new Shape(
                 slicing,
                 mapping.tables().stream()
@@ -191,24 +191,29 @@ public record DatasetCheck(DatasetSpec dataset, StoreSpec store) {
         return slicing;
     }
 
-    private static void requirePlacement(Session session, MappedTable root, Slicing slicing, int shard) {
+    static void requirePlacement(Session session, Table root, Slicing slicing, int shard) {
         if (slicing.shards() == 1) {
             return;
         }
         List<String> misplaced = session.texts(new SqlTemplate()
                 .with("table", root.name())
-                .with("key", Sql.columns("t.", root.key()))
+                .with("key", Sql.columns("t.", slicing.keyColumns()))
                 .with(
                         "shard",
-                        Keys.shardOf(slicing, "t." + Sql.identifier(root.key().get(slicing.column()))))
+                        Keys.shardOf(
+                                slicing,
+                                "t." + Sql.identifier(slicing.keyColumns().get(slicing.column()))))
                 .with("index", shard)
                 .render("shard/shard#misplaced"));
         if (!misplaced.isEmpty()) {
-            throw new ProblemException(Problem.refused(List.of(new Blocker(
-                    "bad_placement",
-                    "it holds records that the placement rule puts on other shards",
-                    misplaced,
-                    "give the rule that the shards follow, and list them in its order"))));
+            throw new ProblemException(
+                    Problem.refused(
+                            List.of(
+                                    new Blocker(
+                                            "bad_placement",
+                                            "it holds records that the placement rule puts on other shards",
+                                            misplaced,
+                                            "move those records to their shards; or give the rule that the shards follow, and list them in its order"))));
         }
     }
 

@@ -19,6 +19,9 @@ public final class FeedFormat {
     public static final int FIRST = 1;
     private static final int CURRENT = 5;
 
+    /** From so many entries on, a layout's outbox is read in the order of its keys. */
+    private static final int BACKLOG = 2_000;
+
     private FeedFormat() {}
 
     /** For a shard that may never have fed an index. */
@@ -63,9 +66,23 @@ public final class FeedFormat {
                     .with("stream", Sql.literal(stream(template)))
                     .with("batchBytes", Parcels.BYTES)
                     .with("documentBytes", SearchStore.LARGEST_DOCUMENT)
-                    .with("waiting", template.render("index/feed_writes#waiting"))
+                    .with("waiting", waitingIn(template, "${feed}.outbox"))
                     .render("index/feed_batches#add_if_missing"));
         }
+    }
+
+    /** Does nothing if the outbox is in use for long. The session's search path must have the keys' operators. */
+    public static void addPosters(Session session, SqlTemplate ofKeys) {
+        SqlTemplate template = ofKeys.with("backlog", BACKLOG);
+        session.execute(template.with("firstEntries", template.render("index/feed_posters#first_entries"))
+                .with("waitingInOutbox", waitingIn(template, "${feed}.outbox"))
+                .with("waitingInEntries", waitingIn(template, "unnest(_entries)"))
+                .with("landedInOutbox", template.render("index/feed#landed_in_outbox"))
+                .render("index/feed_posters#add"));
+    }
+
+    private static String waitingIn(SqlTemplate template, String entries) {
+        return template.with("entries", template.fill(entries)).render("index/feed_writes#waiting");
     }
 
     /** Adds the statements that the feed's functions share with other passes. */
@@ -88,7 +105,6 @@ public final class FeedFormat {
         String feed = keys.names().feed();
         return LatePosts.added(template, feed, feed, "NEW")
                 .with("keyOfNew", Sql.columns("NEW.", keys.parts()))
-                .with("waiting", template.render("index/feed_writes#waiting"))
                 .with("postedMore", FurtherRecords.CODE)
                 .with("queryOfP", template.render("codegen/drift/reach#query_of_p"))
                 .with(

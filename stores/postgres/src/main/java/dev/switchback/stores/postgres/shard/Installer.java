@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres.shard;
 
+import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.orders.DatasetOrders;
@@ -78,10 +79,12 @@ public final class Installer {
     private boolean climb() {
         Optional<Installed> found = datasetShard.installed();
         if (found.isEmpty()) {
-            if (dataset.stage() == DatasetOrders.Stage.ADOPTING) {
-                adopt(_ -> fences.statement() + fences.finish());
+            if (dataset.stage() != DatasetOrders.Stage.ADOPTING) {
+                return false;
             }
-            return false;
+            boolean isOneOfSeveral = datasetShard.slicing().shards() > 1;
+            adopt(_ -> fences.statement() + (isOneOfSeveral ? "" : fences.finish()));
+            return isOneOfSeveral;
         }
         Installed installed = found.get();
         new Survivor(datasetShard, dataset.store().shardName(datasetShard.index()))
@@ -139,10 +142,25 @@ public final class Installer {
             inTurn(() -> expander.startMirroring(from, expansion, mirroring));
         } else if (expansion != null && expansion.handover() != null) {
             handOver(installed);
+        } else if (dataset.stage() == DatasetOrders.Stage.ADOPTING
+                && installed.epoch().equals(Epoch.NONE)) {
+            finishAdoption(installed);
         } else {
             fences.raise(installed, fences.finish());
         }
         return true;
+    }
+
+    /** A row may have come to the wrong shard between adopt's check and our triggers. No router serves the dataset until this has passed. */
+    private void finishAdoption(Installed installed) {
+        try (Session session = datasetShard.server().background()) {
+            Table root =
+                    Table.require(session, dataset.layout().tables().getFirst().name());
+            DatasetCheck.requirePlacement(session, root, datasetShard.slicing(), datasetShard.index());
+        }
+        // The first needs no lock. The second does nothing unless the orders have moved on since the fences were set.
+        finishIfFenced(installed);
+        fences.raise(installed, fences.finish());
     }
 
     /** Once the old layout is the authority again, whoever empties a new table means no harm to it. */
@@ -167,14 +185,14 @@ public final class Installer {
         } catch (StoreException | ProblemException e) {
             if (installed.swapped()
                     || !(e instanceof StoreException failed && failed.kind() == StoreException.Kind.CONTENDED)) {
-                datasetShard.installed().filter(this::isOfThisMigration).ifPresent(this::finishHandover);
+                datasetShard.installed().filter(this::isOfThisMigration).ifPresent(this::finishIfFenced);
             }
             throw e;
         }
-        finishHandover(installed);
+        finishIfFenced(installed);
     }
 
-    private void finishHandover(Installed installed) {
+    private void finishIfFenced(Installed installed) {
         if (orders.epoch().isAfter(installed.epoch())) {
             datasetShard.stepFrom(
                     installed,

@@ -44,6 +44,15 @@ public record LookStart(long number, Present present, OwnZone zone) {
 
     /** Notices a restart or a restore, follows the catalog, and draws the look's number. Empty if the server holds nothing of ours. */
     public static Optional<LookStart> of(Session session, Names names) {
+        return of(session, names, true);
+    }
+
+    /** For a look at an index. The dataset's own looks follow the rights and publications, which is most of the cost. */
+    public static Optional<LookStart> besideTheDatasets(Session session, Names names) {
+        return of(session, names, false);
+    }
+
+    private static Optional<LookStart> of(Session session, Names names, boolean followsRights) {
         session.awaitRepliesFor(REPLY_LIMIT);
         Present present = session.records(
                         names.template().render("shard/looks#present"),
@@ -58,7 +67,7 @@ public record LookStart(long number, Present present, OwnZone zone) {
             return Optional.empty();
         }
         SqlTemplate template = names.template().with("looks", Sql.literal(names.state() + ".looks"));
-        Due due = due(session, names, present.home());
+        Due due = due(session, names, present.home(), followsRights);
         StoredSchema.ofShard(names).requireKnown(due.format());
         if (due.restored()) {
             session.execute(template.fill("SELECT ${code}.notice_restore()"));
@@ -90,8 +99,8 @@ public record LookStart(long number, Present present, OwnZone zone) {
     }
 
     /** Whether the next look would have something to do, because a lock was in the way or because it needs no change to become due. */
-    static boolean hasWorkLeft(Session session, Names names) {
-        Due due = due(session, names, false);
+    static boolean hasWorkLeft(Session session, Names names, boolean followsRights) {
+        Due due = due(session, names, false, followsRights);
         return due.rights()
                 || due.deferredDrops()
                 || due.spent()
@@ -101,9 +110,9 @@ public record LookStart(long number, Present present, OwnZone zone) {
                 || new Skips(names).areAhead(session);
     }
 
-    private static Due due(Session session, Names names, boolean noticesRestores) {
+    private static Due due(Session session, Names names, boolean noticesRestores, boolean followsRights) {
         SqlTemplate template = names.template()
-                .with("neighbours", new DumpAndPublicationRights(session, names).behind())
+                .with("neighbours", followsRights ? new DumpAndPublicationRights(session, names).behind() : "false")
                 .with("partitions", names.template().render("codegen/capture/partitions#any"))
                 .with("zone", OwnZone.query(names))
                 .with("restored", noticesRestores ? names.template().render("shard/looks#restored") : "false")

@@ -130,12 +130,10 @@ public record PostgresShard(
     @Override
     public List<LockHolder> stillRunning(List<LockHolder> holders) {
         datasetShard.server().noteAwaited(holders);
-        try (Session session = datasetShard.server().brief()) {
-            List<String> running = session.texts("SELECT DISTINCT virtualtransaction FROM pg_locks");
-            return holders.stream()
-                    .filter(holder -> running.contains(holder.transaction()))
-                    .toList();
-        }
+        List<String> running = datasetShard.server().runningTransactions();
+        return holders.stream()
+                .filter(holder -> running.contains(holder.transaction()))
+                .toList();
     }
 
     @Override

@@ -20,15 +20,21 @@ public final class PostgresWatch implements Watch {
     private final DatasetShard datasetShard;
     private final ChangePoller pulse;
     private final @Nullable String glance;
+    private final boolean followsRights;
     private final Function<Supplier<Optional<Subjects>>, Optional<Subjects>> reading;
     private ChangePoller.@Nullable Listener listener;
 
     /** {@code glance} is as in {@link ChangePoller#listen}. */
-    public PostgresWatch(DatasetShard datasetShard, ChangePoller pulse, @Nullable String glance) {
+    public static Watch ofIndex(DatasetShard datasetShard, ChangePoller pulse, String glance) {
+        return new PostgresWatch(datasetShard, pulse, glance, false, Supplier::get);
+    }
+
+    private PostgresWatch(DatasetShard datasetShard, ChangePoller pulse, @Nullable String glance) {
         this(
                 datasetShard,
                 pulse,
                 glance,
+                true,
                 glance == null ? datasetShard.server().routineLooks()::inTurn : Supplier::get);
     }
 
@@ -36,8 +42,10 @@ public final class PostgresWatch implements Watch {
             DatasetShard datasetShard,
             ChangePoller pulse,
             @Nullable String glance,
+            boolean followsRights,
             Function<Supplier<Optional<Subjects>>, Optional<Subjects>> reading) {
         this.reading = reading;
+        this.followsRights = followsRights;
         this.datasetShard = datasetShard;
         this.pulse = pulse;
         this.glance = glance;
@@ -53,7 +61,7 @@ public final class PostgresWatch implements Watch {
                         : datasetShard
                                 .names()
                                 .template()
-                                .with("quietMillis", Looker.quietSeconds(migration.plan()) * 1000)
+                                .with("quietMillis", Looker.quietSeconds(migration) * 1000)
                                 .render("jdbc/pulse#glance_at_mirror"));
     }
 
@@ -64,6 +72,7 @@ public final class PostgresWatch implements Watch {
                 datasetShard,
                 pulse,
                 datasetShard.names().template().render("jdbc/pulse#glance_at_links"),
+                true,
                 read -> shared.ask(datasetShard.names(), read));
     }
 
@@ -85,7 +94,7 @@ public final class PostgresWatch implements Watch {
                     .records(names.template().with("schemas", schemas).render("jdbc/pulse#subjects"), Subjects.class)
                     .stream()
                     .findFirst()
-                    .filter(_ -> !LookStart.hasWorkLeft(session, names));
+                    .filter(_ -> !LookStart.hasWorkLeft(session, names, followsRights));
         } catch (StoreException _) {
             // The next look tells what is wrong, unless a step was only replacing the functions.
             return Optional.empty();

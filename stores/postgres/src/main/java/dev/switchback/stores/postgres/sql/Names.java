@@ -17,8 +17,11 @@ public record Names(String dataset, String state, String code) {
     private static final int UNWRAPPED_LOCKS = 0x53574205;
     private static final int GATE_LOCKS = 0x53574220;
     private static final int WRITER_LOCKS = 0x53574221;
+    private static final int WARMING_LOCKS = 0x53574212;
+    private static final int DEPLOY_LOCKS = 0x53574230;
     private static final int SLOT_LOCKS = 0x53574211;
     private static final int FIRST_LINK_LOCK = 0x53580000;
+    private static final int FIRST_PERMIT_LOCK = 0x53600000;
     private static final int FIRST_DEPOSIT_LOCK = 0x53780000;
 
     public static Names of(String dataset) {
@@ -91,6 +94,8 @@ public record Names(String dataset, String state, String code) {
                 .with("sqlName", Sql.literal(sql()))
                 .with("buildLock", BUILD_LOCKS + ", " + lock)
                 .with("slotLocks", SLOT_LOCKS)
+                .with("warmingLocks", WARMING_LOCKS)
+                .with("permitLocks", ((long) lock << 32) + FIRST_PERMIT_LOCK)
                 .with("depositLocks", ((long) lock << 32) + FIRST_DEPOSIT_LOCK)
                 .with("linkLocks", ((long) lock << 32) + FIRST_LINK_LOCK)
                 .with("wrapped", Sql.literal("switchback.wrapped_" + lock))
@@ -98,6 +103,7 @@ public record Names(String dataset, String state, String code) {
                 .with("carrierLock", CARRIER_LOCKS + ", " + lock)
                 .with("unwrappedLock", UNWRAPPED_LOCKS + ", " + lock)
                 .with("structureLock", STRUCTURE_LOCKS + ", " + lock)
+                .with("deployLock", DEPLOY_LOCKS + ", " + lock)
                 .with("holdLock", HOLD_LOCKS + ", " + lock)
                 .with("underWay", Sql.literal("switchback.under_way_" + lock))
                 .with("lastNote", Sql.literal("switchback.last_note_" + lock))

@@ -228,6 +228,16 @@ JOIN pg_class t ON t.oid = d.adrelid
 JOIN pg_attribute a ON a.attrelid = d.adrelid AND a.attnum = d.adnum
 WHERE NOT t.relispartition AND NOT EXISTS (SELECT FROM doomed WHERE id = d.adrelid AND coalesce(part, d.adnum) = d.adnum)
 
+-- name: referred
+-- The tables that stay, that we may lock, and that a foreign key which goes refers to.
+${doomed}
+SELECT DISTINCT format('%s.%I', t.relnamespace::regnamespace, t.relname)
+FROM doomed JOIN pg_constraint k ON k.conrelid = doomed.id AND k.contype = 'f' AND (part IS NULL OR part = ANY (k.conkey))
+JOIN pg_class t ON t.oid = k.confrelid
+WHERE has_schema_privilege(t.relnamespace, 'USAGE') AND has_table_privilege(t.oid, 'UPDATE')
+  AND NOT EXISTS (SELECT FROM doomed WHERE id = t.oid)
+ORDER BY 1
+
 -- name: holders
 -- The transactions that hold our advisory locks, the port's gate, or one of the tables in a mode that is in the way.
 SELECT DISTINCT coalesce(l.pid, 0) AS pid, l.virtualtransaction AS transaction,

@@ -5,7 +5,7 @@
 -- Every writer calls it, under its own search path. Only a background worker runs no query.
 CREATE FUNCTION ${code}.passes_statement_triggers(_table regclass) RETURNS boolean LANGUAGE plpgsql IMMUTABLE SECURITY DEFINER AS $switchback$
 BEGIN
-  IF pg_catalog.current_setting('switchback.storing', true) OPERATOR(pg_catalog.=) pg_catalog.pg_trigger_depth()::pg_catalog.text AND ${code}.may_store(CURRENT_USER) THEN
+  IF (pg_catalog.current_setting('switchback.storing', true) OPERATOR(pg_catalog.=) pg_catalog.pg_trigger_depth()::pg_catalog.text) IS TRUE AND ${code}.may_store(CURRENT_USER) THEN
     RETURN false;
   END IF;
   RETURN pg_catalog.current_query() IS NULL OR EXISTS (SELECT FROM pg_catalog.pg_inherits WHERE inhrelid OPERATOR(pg_catalog.=) _table);

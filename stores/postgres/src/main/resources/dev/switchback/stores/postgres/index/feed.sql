@@ -71,9 +71,7 @@ CREATE VIEW ${feed}.truncatable AS
 CREATE FUNCTION ${feed}.clear(_layout bigint, _parts text[], _epochs bigint[], _counters bigint[]) RETURNS void LANGUAGE plpgsql ${pinned} SET lock_timeout = '2s' AS $switchback$
 BEGIN
   PERFORM set_config('synchronous_commit', 'off', true), pg_advisory_xact_lock_shared(${structureLock});
-  DELETE FROM ${feed}.outbox WHERE ctid = ANY (ARRAY(
-    SELECT e.ctid FROM unnest(${code}.keys_of(_parts), _epochs, _counters) k(${keyNames}, epoch, counter),
-      LATERAL (SELECT ctid FROM ${feed}.outbox t WHERE layout = _layout AND ${versionMatches} AND (t.epoch, t.counter) <= (k.epoch, k.counter) OFFSET 0) e));
+  DELETE FROM ${feed}.outbox WHERE ctid = ANY (${landedInOutbox});
 END $switchback$;
 
 -- A null reason says that the document has landed.
@@ -131,6 +129,10 @@ BEGIN
   SELECT * INTO _records, _bounds FROM (${survey}) s;
 ${divide}
 END $switchback$;
+
+-- name: landed_in_outbox
+ARRAY(SELECT e.ctid FROM unnest(${code}.keys_of(_parts), _epochs, _counters) k(${keyNames}, epoch, counter),
+        LATERAL (SELECT ctid FROM ${feed}.outbox t WHERE layout = _layout AND ${versionMatches} AND (t.epoch, t.counter) <= (k.epoch, k.counter) OFFSET 0) e)
 
 -- name: documents
 -- Of the keys in _parts or, with none, of up to _size records in (_from, _upto]. STABLE, so each document is that of its version.

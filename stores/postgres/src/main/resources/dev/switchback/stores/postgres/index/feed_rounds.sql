@@ -83,6 +83,9 @@ BEGIN
 END $switchback$;
 END $upgrade$
 
+-- name: has_begun
+SELECT EXISTS (SELECT FROM ${feed}.layouts WHERE layout = ? AND round >= ?)
+
 -- name: basis
 -- With the functions of the release before, which know no facts, no two rounds have the same.
 SELECT md5(concat_ws(' ', ${feed}.source(layout), ${code}.fingerprint(), l.void_round, (SELECT array_agg(epoch ORDER BY slice) FROM ${state}.fences),

@@ -132,6 +132,18 @@ UPDATE ${feed}.layouts SET source = source || jsonb_build_object('stale swap ' |
 -- name: unchanged
 SELECT EXISTS (SELECT FROM ${feed}.layouts l WHERE layout = ? AND source IS NOT NULL AND NOT EXISTS (SELECT FROM ${feed}.source_changes(source, ${now})))
 
+-- name: digest
+-- Stays the same for as long as the answer to unchanged does, and costs half as much. Null until the facts have been noted.
+SELECT (SELECT concat_ws(' ', r.xmin, r.catalog_mark, md5(l.source::text), (SELECT xmin FROM ${state}.state),
+                         (SELECT token FROM ${state}.boot WHERE started_at = pg_postmaster_start_time()), to_regclass(${codeName} || '.record')::oid,
+                         ARRAY(SELECT concat(xmin, ctid) FROM pg_attribute WHERE attrelid = to_regclass(${codeName} || '.record') AND attnum > 0 ORDER BY attnum),
+                         ARRAY(SELECT concat(xmin, ctid) FROM pg_trigger WHERE tgrelid = ${versionsName}::regclass ORDER BY tgname))
+        FROM ${code}.reading r, ${feed}.layouts l WHERE l.layout = ? AND ${code}.facts_are_known())
+
+-- name: note_facts
+-- Or each asking would read them all anew, until the next look. A crash may lose this, and no standby is waited for.
+SELECT ${code}.note_facts(), set_config('synchronous_commit', 'off', true) WHERE NOT ${code}.facts_are_known()
+
 -- name: incomplete
 SELECT count(*) FROM (SELECT FROM ${feed}.standing_misfits WHERE layout = ? LIMIT 10000) some_misfits
 

@@ -80,7 +80,7 @@ PERFORM ${feed}.follow_layouts();
 -- name: waiting
 -- The parts of the outbox's first keys. _held has the key parts, epoch and counter of each entry whose document the courier has already.
 ARRAY(SELECT unnest(ARRAY[${keyAsParts}]) FROM (
-    SELECT DISTINCT ${keyNames} FROM ${feed}.outbox k
+    SELECT DISTINCT ${keyNames} FROM ${entries} k
     WHERE layout = _layout AND ARRAY[${keyAsParts}, epoch::text, counter::text] COLLATE "C" NOT IN (
       SELECT _held[i:i + ${keyWidth} + 1] FROM generate_series(1, cardinality(_held), ${keyWidth} + 2) i)
     ORDER BY ${keyNames} LIMIT _limit) k)

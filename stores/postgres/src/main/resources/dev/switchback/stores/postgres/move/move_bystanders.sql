@@ -16,8 +16,10 @@ BEGIN
   IF (pg_sequence_last_value(_slot) > 0) IS NOT TRUE THEN
     RETURN;
   END IF;
-  PERFORM setval(_slot, pg_sequence_last_value(_slot) | 2);
-  WHILE clock_timestamp() < statement_timestamp() + interval '15 min' AND NOT EXISTS (
+  PERFORM pg_advisory_xact_lock_shared(${slotLocks}, ${wholeBelow}::regclass::integer);
+  PERFORM setval(${wholeBelow}, 0), setval(_slot, pg_sequence_last_value(_slot) | 2);
+  WHILE clock_timestamp() < statement_timestamp() + interval '15 min'
+    AND (pg_sequence_last_value(${wantedAt}) BETWEEN ${code}.micros(now()) AND ${code}.micros(clock_timestamp())) IS NOT TRUE AND NOT EXISTS (
     SELECT FROM pg_locks l
     WHERE NOT granted AND locktype NOT IN ('transactionid', 'tuple') AND (locktype <> 'advisory' OR ${isOurAdvisoryLock})
       AND pg_backend_pid() = ANY (pg_blocking_pids(pid)))
@@ -56,28 +58,51 @@ END $switchback$;
 CREATE FUNCTION ${code}.is_explicit(_mode text) RETURNS boolean IMMUTABLE
 RETURN _mode NOT IN ('AccessShareLock', 'RowExclusiveLock', 'SIReadLock');
 
--- Whether it can have taken no such lock. The port vouches for its client's own statements, and makes that setting before each seal.
+-- The application's objects, by their schemas. A scan of the catalog would pass over our own thousand at each commit.
+CREATE FUNCTION ${code}.applications_objects() RETURNS TABLE (catalog oid, id oid) LANGUAGE sql STABLE AS $switchback$
+  SELECT d.* FROM pg_namespace n,
+    LATERAL (SELECT classid, objid FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass AND refobjid = n.oid OFFSET 0) d
+  WHERE CASE WHEN starts_with(nspname, 'pg_') THEN n.oid = pg_my_temp_schema()
+             WHEN starts_with(nspname, 'switchback') THEN split_part(nspname, '_', 1) <> ALL (
+               '{switchback, switchbackfn, switchbackold, switchbacknew, switchbackix, switchbackmv, switchbackgate, switchbacksql}')
+               OR strpos(nspname, '_') = 0
+             ELSE nspname <> 'information_schema' END
+$switchback$;
+
+-- Whether it has taken no such lock, or null if only its locks can tell. The port vouches for its client's own statements, and makes
+-- that setting before each seal. A new row under a foreign key counts as checked. Any other check has scanned the key's other table.
 CREATE FUNCTION ${code}.has_only_written() RETURNS boolean LANGUAGE plpgsql AS $switchback$
 DECLARE
-  _ours oid[];
+  _written oid[];
+  _functions oid[];
+  _has_rules boolean;
+  _is_checked boolean;
 BEGIN
-  IF current_setting('switchback.only_writes', true) IS DISTINCT FROM 'on' THEN
+  SELECT array_agg(id) FILTER (WHERE catalog = 'pg_class'::regclass AND ${code}.has_changed_rows(id)),
+         array_agg(id) FILTER (WHERE catalog = 'pg_proc'::regclass),
+         bool_or(catalog = 'pg_class'::regclass AND EXISTS (
+           SELECT FROM pg_rewrite WHERE ev_class = id AND strpos(concat(ev_qual, ev_action), ':hasForUpdate true') > 0 OFFSET 0))
+  INTO _written, _functions, _has_rules FROM ${code}.applications_objects();
+  SELECT bool_or(k.conrelid = tgrelid AND pg_stat_get_xact_tuples_inserted(tgrelid) > 0) INTO _is_checked
+  FROM unnest(_written) id, LATERAL (SELECT * FROM pg_trigger WHERE tgrelid = id AND tgconstrrelid <> 0 OFFSET 0) t,
+    LATERAL (SELECT conrelid FROM pg_constraint WHERE oid = tgconstraint AND contype = 'f' OFFSET 0) k
+  WHERE EXISTS (SELECT FROM pg_class c WHERE c.oid = tgconstrrelid AND (relkind <> 'r' OR pg_stat_get_xact_numscans(c.oid) > 0 OR EXISTS (
+    SELECT FROM pg_index WHERE indrelid = c.oid AND pg_stat_get_xact_numscans(indexrelid) > 0 OFFSET 0)) OFFSET 0);
+  IF _is_checked THEN
     RETURN false;
+  ELSIF NOT _is_checked OR _has_rules OR current_setting('switchback.only_writes', true) IS DISTINCT FROM 'on' THEN
+    RETURN NULL;
   END IF;
-  _ours := ARRAY(SELECT oid FROM pg_namespace WHERE nspname >= 'switchback' AND nspname < 'switchbacl' AND nspname ~ '^switchback[a-z]*_');
-  RETURN NOT EXISTS (
-    SELECT FROM pg_constraint
-    WHERE oid >= 16384 AND contype = 'f' AND connamespace <> ALL (_ours) AND (${code}.has_changed_rows(conrelid) OR ${code}.has_changed_rows(confrelid))
-    UNION ALL
+  RETURN nullif(NOT EXISTS (
     -- No other kind of function may lock.
-    SELECT FROM pg_proc p WHERE oid >= 16384 AND provolatile = 'v' AND CASE WHEN pronamespace <> ALL (_ours) THEN
+    SELECT FROM pg_proc p WHERE oid = ANY (_functions) AND CASE WHEN provolatile = 'v' THEN
       prolang NOT IN (SELECT oid FROM pg_language WHERE lanname IN ('sql', 'plpgsql'))
       OR coalesce(pg_get_function_sqlbody(p.oid), prosrc) ~* '[[:<:]](lock|execute|share)[[:>:]]|[[:<:]]for[[:>:]][^;]*update' END
     UNION ALL
-    SELECT FROM pg_rewrite WHERE oid >= 16384 AND CASE WHEN (SELECT relnamespace FROM pg_class c WHERE c.oid = ev_class) <> ALL (_ours)
-      THEN strpos(concat(ev_qual, ev_action), ':hasForUpdate true') > 0 END
+    -- Nothing depends on that schema.
+    SELECT FROM pg_extension WHERE oid >= 16384 AND extnamespace = 'pg_catalog'::regnamespace
     UNION ALL
-    SELECT FROM pg_policy WHERE oid >= 16384 AND strpos(concat(polqual, polwithcheck), ':hasForUpdate true') > 0);
+    SELECT FROM pg_policy WHERE oid >= 16384 AND strpos(concat(polqual, polwithcheck), ':hasForUpdate true') > 0), false);
 END $switchback$;
 
 -- An upsert with a condition locks a row that it then leaves as it is, under a mere writer's lock on the table. The port says so of its client's own.

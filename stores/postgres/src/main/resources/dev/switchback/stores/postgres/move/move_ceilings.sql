@@ -29,7 +29,7 @@ BEGIN
   END IF;
   PERFORM ${code}.return_to_blocks(${code}.strayed(${sequences})) WHERE ${hasBlocks} AND NOT ${isOld};
   _places := ${code}.places(true);
-  IF _held.round IS DISTINCT FROM ${code}.round()
+  IF _held.round IS DISTINCT FROM ${code}.round() OR _held.high IS NULL
      OR EXISTS (SELECT FROM unnest(_places, _held.low, _held.high) s(place, low, high) WHERE place IS NOT NULL AND (place BETWEEN low AND high) IS NOT TRUE)
      OR _held.granted_at NOT BETWEEN clock_timestamp() - interval '900 ms' AND clock_timestamp() AND ${code}.ceilings_for(_places) <> _held.high THEN
     _held.round := ${code}.next_round();
@@ -74,7 +74,8 @@ BEGIN
   END IF;
   RETURN ARRAY(
     SELECT seqrelid::regclass::text FROM pg_sequence
-    WHERE CASE WHEN pg_stat_get_xact_blocks_fetched(seqrelid) > 0 OR seqcache > 1 OR (SELECT NOT current_setting('track_counts')::boolean)
+    WHERE CASE WHEN seqrelid = ANY (${code}.slots()) THEN false
+               WHEN pg_stat_get_xact_blocks_fetched(seqrelid) > 0 OR seqcache > 1 OR (SELECT NOT current_setting('track_counts')::boolean)
                THEN seqrelid::regclass::text = ANY (${sequences}) END);
 END $switchback$;
 

@@ -18,6 +18,32 @@ CREATE FUNCTION ${code}.deposited(_link integer) RETURNS pg_snapshot LANGUAGE sq
   SELECT deposited FROM ${code}.backlogs WHERE link = _link AND stamp = ${code}.stamp_of(_link)
 $switchback$;
 
+-- For a store with one link: the large transactions that are deposited, and the records of all the others.
+-- There are no _keys if those would fill a parcel, or would show a row of a large one before its part.
+CREATE FUNCTION ${code}.beside_deposit(_link integer, _oldest xid8, _limit integer, OUT _large bigint[], OUT _keys ${code}.key[])
+LANGUAGE plpgsql STABLE AS $switchback$
+DECLARE
+  _deposited pg_snapshot := ${code}.deposited(_link);
+  _poster xid8 := (SELECT poster FROM ${move}.outbox WHERE poster >= _oldest AND _deposited IS NOT NULL ORDER BY poster LIMIT 1);
+  _small ${code}.key[] := '{}';
+BEGIN
+  WHILE _poster IS NOT NULL LOOP
+    IF pg_visible_in_snapshot(_poster, _deposited) AND EXISTS (SELECT FROM ${move}.outbox WHERE poster = _poster OFFSET _limit / 4) THEN
+      _large := _large || _poster::text::bigint;
+    ELSE
+      _small := _small || ARRAY(SELECT ROW(${keyNames})::${code}.key FROM ${move}.outbox WHERE poster = _poster LIMIT _limit);
+      IF cardinality(_small) >= _limit THEN
+        RETURN;
+      END IF;
+    END IF;
+    _poster := (SELECT poster FROM ${move}.outbox WHERE poster > _poster ORDER BY poster LIMIT 1);
+  END LOOP;
+  _small := ARRAY(SELECT DISTINCT unnest(_small) ORDER BY 1);
+  _keys := CASE WHEN _large IS NOT NULL AND ${code}.parcelful(_small) IS NULL AND NOT EXISTS (
+    SELECT FROM unnest(_small) k, LATERAL (SELECT xid FROM ${move}.outbox t WHERE link = _link AND ${versionMatches} OFFSET 0) e
+    WHERE xid = ANY (_large)) THEN _small END;
+END $switchback$;
+
 -- The other links' unsettled records, a parcelful at a time.
 CREATE FUNCTION ${code}.backlog_of_others(_link integer) RETURNS SETOF ${code}.key[] LANGUAGE plpgsql STABLE AS $switchback$
 DECLARE
@@ -60,7 +86,20 @@ DECLARE
   _backlog refcursor := 'switchback_backlog';
   _keys ${code}.key[];
   _next record;
+  _first record;
+  _parcel ${code}.parcel;
 BEGIN
+  IF ${isGroup} THEN
+    FETCH ABSOLUTE _after + 1 FROM _backlog INTO _first;
+    IF NOT FOUND THEN
+      RETURN NULL;
+    END IF;
+    FETCH RELATIVE _limit - 1 FROM _backlog INTO _next;
+    _parcel := CASE WHEN (_first.key).k1 = (_next.key).k1 THEN ${code}.pack_images_between(_first.key, _next.key) END;
+    IF _parcel.size > 0 THEN
+      RETURN ${code}.with_other_moves(_link, _parcel);
+    END IF;
+  END IF;
   MOVE ABSOLUTE _after FROM _backlog;
   FOR _n IN 1 .. _limit LOOP
     FETCH _backlog INTO _next;

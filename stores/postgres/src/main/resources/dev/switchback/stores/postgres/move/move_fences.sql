@@ -30,11 +30,24 @@ BEGIN
   PERFORM pg_advisory_xact_lock(${carrierLock}), pg_advisory_xact_lock(${fenceLock});
 END $switchback$;
 
+-- When a step last asked for the writers' locks, in microseconds. It does not stay in their queue, where keep_locks would see it.
+CREATE SEQUENCE ${code}.wanted_at;
+CREATE FUNCTION ${code}.micros(_moment timestamptz) RETURNS bigint IMMUTABLE RETURN extract(epoch FROM _moment - 'epoch') * 1000000;
+CREATE FUNCTION ${code}.note_wanted() RETURNS bigint RETURN setval(${wantedAt}, ${code}.micros(clock_timestamp()));
+
+-- From a deploy's offer until it is finished, these functions may not fit the tables.
+CREATE FUNCTION ${code}.require_no_deploy() RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  IF EXISTS (TABLE ${move}.offered_deploy) THEN
+    RAISE SQLSTATE 'SB503' USING MESSAGE = 'switchback: a deploy is being finished';
+  END IF;
+END $switchback$;
+
 -- For a step that changes a fence. The port's transactions hold the gate from their beginning, so it comes first.
 CREATE FUNCTION ${code}.lock_fences(_wait_ms integer) RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
   PERFORM set_config('lock_timeout', _wait_ms::text, true), pg_advisory_xact_lock_shared(${structureLock});
-  PERFORM ${code}.lock_gate(), ${code}.lock_writers(_wait_ms), ${code}.turn_gate();
+  PERFORM ${code}.note_wanted(), ${code}.lock_gate(), ${code}.require_no_deploy(), ${code}.lock_writers(_wait_ms), ${code}.turn_gate();
 END $switchback$;
 
 -- A step may be for several of the server's links. Its epochs are then by slice, with 0 for those that are to stay as they are.
@@ -82,7 +95,8 @@ END $switchback$;
 -- The only way for a fence to become valid. It takes only the run that the controllers named, and says if it did.
 CREATE FUNCTION ${code}.record_run(_link integer, _epoch bigint, _boot text) RETURNS boolean LANGUAGE plpgsql AS $switchback$
 BEGIN
-  IF _boot IS DISTINCT FROM (SELECT token FROM ${code}.running) OR EXISTS (SELECT FROM ${move}.fences WHERE link = _link AND epoch >= _epoch) THEN
+  IF _boot IS DISTINCT FROM (SELECT token FROM ${code}.running) OR EXISTS (SELECT FROM ${move}.fences WHERE link = _link AND epoch >= _epoch)
+     OR EXISTS (SELECT FROM ${move}.links WHERE link = _link AND given_up_at > _epoch) THEN
     RETURN false;
   END IF;
   PERFORM ${code}.doubt_refreshes(_epoch) WHERE NOT EXISTS (SELECT FROM ${move}.fences WHERE boot = _boot);
@@ -390,6 +404,9 @@ SET LOCAL lock_timeout = ${waitMs};
 SET LOCAL idle_in_transaction_session_timeout = ${idleMs};
 SELECT pg_advisory_xact_lock_shared(${structureLock});
 DO $switchback$ BEGIN
+  IF to_regproc(${codeName} || '.note_wanted') IS NOT NULL THEN
+    PERFORM ${code}.note_wanted();
+  END IF;
   IF to_regproc(${codeName} || '.lock_gate') IS NOT NULL THEN
     PERFORM ${code}.lock_gate();
   END IF;
@@ -405,6 +422,15 @@ SELECT l.readmit, l.reconciling,
        (SELECT json_agg(f ORDER BY bucket) FROM (SELECT bucket, epoch, authority, alone, declined FROM ${move}.fences WHERE link = l.link) f) AS fences,
        ${code}.sequences()::text AS sequences, coalesce(l.peer_sequences, '{}')::text AS peer_sequences
 FROM ${move}.links l WHERE l.link = ${link}
+
+-- name: give_up_old
+-- The fences stay as they are, since a prepared transaction may have locked them.
+UPDATE ${move}.links SET given_up_at = given.epoch FROM (SELECT ?::bigint AS epoch) given
+WHERE link = ${link} AND (given_up_at > given.epoch) IS NOT TRUE AND ? = (SELECT token FROM ${code}.running) RETURNING link
+
+-- name: has_given_up
+-- Of the link l. The column is missing until an earlier release's schema has been upgraded.
+(to_jsonb(l) ->> 'given_up_at' IS NOT NULL)
 
 -- name: is_whole
 SELECT bool_and(${code}.holds_every_record(link)) IS TRUE FROM ${move}.links

@@ -86,7 +86,11 @@ EXCEPTION WHEN OTHERS THEN
   RETURN '{}';
 END $switchback$;
 
--- Says where they stood, if this store gave them up at that epoch. The stores rest at different places, and below 2^53 if they can.
+-- The stores rest at different places, and below 2^53 if they can.
+CREATE FUNCTION ${code}.resting_place(_place bigint, _most bigint) RETURNS numeric
+RETURN _place + div((least(_most, CASE WHEN _place < 2 ^ 52 THEN 9007199254740992 END)::numeric - _place) * CASE WHEN ${isOld} THEN 2 ELSE 3 END, 4);
+
+-- Says where they stood, if this store gave them up at that epoch.
 CREATE FUNCTION ${code}.rest_sequences(_epoch bigint) RETURNS text LANGUAGE plpgsql SET lock_timeout = '500ms' AS $switchback$
 DECLARE
   _held ${move}.drawing;
@@ -102,9 +106,9 @@ BEGIN
   _locked := ${code}.lock_sequences(ARRAY(SELECT name FROM unnest(${sequences}) name, ${code}.handed() WHERE name = ANY (handed)));
   FOR _s IN
     SELECT name, n, seqrelid::regclass AS id,
-           least(seqmax, greatest(_held.rested[n], value + div((top - value) * CASE WHEN ${isOld} THEN 2 ELSE 3 END, 4)))::bigint AS rest
+           least(seqmax, greatest(_held.rested[n], ${code}.resting_place(value, least(seqmax, most))))::bigint AS rest
     FROM ${move}.links, ${code}.values_in(peer_sequences) JOIN ${code}.blocks() USING (name, n) JOIN pg_sequence ON seqrelid = name::regclass,
-      ${code}.handed(), LATERAL (SELECT least(seqmax, most, CASE WHEN value < 2 ^ 52 THEN 9007199254740992 END)::numeric) t(top)
+      ${code}.handed()
     WHERE name = ANY (handed) AND value IS NOT NULL
   LOOP
     _place := ${code}.place_of(_s.id);

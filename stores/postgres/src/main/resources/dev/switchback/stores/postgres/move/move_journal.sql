@@ -4,24 +4,26 @@
 -- name: functions
 -- Raises one of our sequences, which nextval may not: that would change lastval() in an application's session. Undoing
 -- the block frees the lock, and leaves the sequence raised.
+-- In a queue for that lock each would get it while asleep, and on a busy server hold up the rest until it had a processor.
 CREATE FUNCTION ${code}.count_up(_counter regclass, _by bigint) RETURNS bigint
 LANGUAGE plpgsql SET lock_timeout = 0 SET search_path = pg_catalog, pg_temp AS $switchback$
 DECLARE
   _reached bigint;
 BEGIN
-  PERFORM pg_advisory_xact_lock(${slotLocks}, _counter::integer);
+  FOR _tries IN 1 .. 100 LOOP
+    EXIT WHEN pg_try_advisory_xact_lock(${slotLocks}, _counter::integer);
+    PERFORM CASE WHEN _tries < 100 THEN pg_sleep(0.001) ELSE pg_advisory_xact_lock(${slotLocks}, _counter::integer) END;
+  END LOOP;
   _reached := setval(_counter, coalesce(pg_sequence_last_value(_counter), 0) + _by);
   RAISE SQLSTATE 'SB000';
 EXCEPTION WHEN SQLSTATE 'SB000' THEN
   RETURN _reached;
 END $switchback$;
 
--- Gives the id under which it wrote, which is that of the innermost savepoint.
-CREATE FUNCTION ${code}.note_changed(_link integer, _keys ${code}.key[], OUT _writer xid) LANGUAGE plpgsql AS $switchback$
+CREATE FUNCTION ${code}.note_changed(_link integer, _keys ${code}.key[]) RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
   IF cardinality(_keys) > 0 THEN
-    INSERT INTO ${move}.journal VALUES (_link, ${code}.count_up(${placesName}, cardinality(_keys)), _keys::text)
-    RETURNING xmin INTO _writer;
+    INSERT INTO ${move}.journal VALUES (_link, ${code}.count_up(${placesName}, cardinality(_keys)), _keys::text);
   END IF;
 END $switchback$;
 
@@ -81,8 +83,9 @@ DECLARE
 BEGIN
   PERFORM ${code}.require_reconciling(_link, _epoch);
   SELECT count(*), NULL, array_agg(ROW(${keyOfK})::${code}.key), array_agg(coalesce(v.epoch, 0)), array_agg(coalesce(v.counter, 0)) INTO _parcel
-  FROM unnest(_keys::${code}.key[]) k LEFT JOIN LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v ON true
-  WHERE NOT _living OR ${code}.has_record(ROW(${keyOfK}));
+  FROM unnest(_keys::${code}.key[], CASE WHEN _living THEN ${code}.have_roots(_keys::${code}.key[]) END) k(${keyNames}, present)
+  LEFT JOIN LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v ON true
+  WHERE NOT _living OR k.present OR ${code}.has_record(ROW(${keyOfK}));
   RETURN _parcel;
 END $switchback$;
 

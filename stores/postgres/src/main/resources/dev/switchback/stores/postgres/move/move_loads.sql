@@ -143,8 +143,25 @@ DO $switchback$ BEGIN
 END $switchback$;
 
 -- name: was_unwatched
--- Until 0.6 a new store kept no marks, so one that is serving may have taken anything.
-EXISTS (SELECT FROM ${move}.fences WHERE authority) AND NOT EXISTS (SELECT FROM ${state}.trigger_marks)
+-- Until 0.6 a new store kept no marks, so one that we found serving may have taken anything.
+${wasServing} AND NOT EXISTS (SELECT FROM ${state}.trigger_marks)
+
+-- name: was_serving
+(EXISTS (SELECT FROM ${move}.fences WHERE authority) OR to_regclass(${moveName} || '.was_serving') IS NOT NULL)
+
+-- name: note_serving
+-- Before such a store is closed, since its functions may be replaced only afterwards, or never.
+DO $switchback$ BEGIN
+  IF to_regclass(${codeName} || '.loads_seen') IS NULL AND EXISTS (SELECT FROM ${move}.fences WHERE authority) THEN
+    CREATE TABLE ${move}.was_serving ();
+  END IF;
+EXCEPTION WHEN duplicate_table OR duplicate_object OR unique_violation THEN
+  -- Another link was first.
+  NULL;
+END $switchback$;
+
+-- name: all_if_it_was_serving
+SELECT unnest(tables) FROM ${state}.state WHERE ${wasServing}
 
 -- name: uncarried
 -- The mark is not the fingerprint, which each TRUNCATE moves, so that a long pass would never count.

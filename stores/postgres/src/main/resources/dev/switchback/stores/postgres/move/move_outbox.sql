@@ -81,7 +81,11 @@ DECLARE
   _ignored text;
 BEGIN
   IF _being_put IS NOT NULL THEN
-    IF EXISTS (SELECT unnest(_keys) EXCEPT SELECT unnest(_being_put::${code}.key[])) THEN
+    -- No setting could list the records of move_parts.sql. They are those whose versions this transaction has written.
+    IF (CASE _being_put WHEN 'versioned' THEN EXISTS (
+          SELECT FROM unnest(_keys) k
+          WHERE (SELECT ${code}.is_own_row(xmin) FROM ${state}.versions t WHERE ${versionMatches}) IS NOT TRUE)
+        ELSE EXISTS (SELECT unnest(_keys) EXCEPT SELECT unnest(nullif(_being_put, 'versioned')::${code}.key[])) END) THEN
       -- store_mending catches the keys, which must reach no log.
       RAISE restrict_violation USING MESSAGE = 'a foreign key''s action or a trigger would change another record, in one store only',
         DATATYPE = CASE WHEN current_setting(${parking}, true) = 'on' THEN _keys::text ELSE '' END;
@@ -244,9 +248,11 @@ END $switchback$;
 -- The link's outbox, which is whole transactions. A backlog goes in parts, with a parcel of the records in _first ahead
 -- of their turn. If that leaves some of them out, it says how many are covered. There are held places, which count
 -- from 0, only if the backlog goes by a deposit.
-CREATE FUNCTION ${code}.take(_link integer, _limit integer, _first text[], OUT admitted_at bigint,
+-- A group's take may give a cursor. Once its parcel has landed, that has a later take pass over its entries, which may still be here.
+-- Or it may name large transactions that are deposited, and then leaves out no other.
+CREATE FUNCTION ${code}.take(_link integer, _limit integer, _first text[], _cursor text DEFAULT NULL, OUT admitted_at bigint,
   OUT reconciling boolean, OUT alone boolean, OUT epochs bigint[], OUT more boolean, OUT parcel ${code}.parcel,
-  OUT covered integer, OUT held integer[], OUT owes_ceilings boolean)
+  OUT covered integer, OUT held integer[], OUT owes_ceilings boolean, OUT cursor text, OUT deposited bigint[])
 LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' AS $switchback$
 #variable_conflict use_column
 DECLARE
@@ -258,13 +264,26 @@ DECLARE
   _whole record;
   _oldest xid8;
   _spans_links boolean;
+  _stamp bigint;
 BEGIN
-  SELECT bool_and(f.alone), array_agg(f.epoch ORDER BY f.bucket) INTO alone, epochs FROM ${code}.valid_fences f WHERE link = _link;
+  SELECT bool_and(f.alone), array_agg(f.epoch ORDER BY f.bucket), max(stamp) INTO alone, epochs, _stamp FROM ${code}.valid_fences f WHERE link = _link;
   IF take.epochs IS NULL THEN
     PERFORM ${code}.require_valid(_link);
   END IF;
   SELECT l.admitted_at, l.reconciling INTO admitted_at, reconciling FROM ${move}.links l WHERE link = _link;
   _oldest := ${code}.oldest_poster(_link);
+  IF ${isGroup} AND NOT reconciling THEN
+    -- A restart of either server ends a stamp.
+    parcel := ${code}.pack_images(_oldest, CASE WHEN starts_with(_cursor, _stamp || ' ') THEN split_part(_cursor, ' ', 2) END::pg_snapshot,
+                                  _limit, _stamp);
+    IF (parcel).size IS NOT NULL THEN
+      more := false;
+      cursor := concat(_stamp, ' ', pg_current_snapshot());
+      owes_ceilings := CASE WHEN ${hasSequences} THEN ${code}.owes_ceilings(_link, (parcel).size > 0) END;
+      parcel := CASE WHEN (parcel).size > 0 THEN ${code}.with_other_moves(_link, parcel) END;
+      RETURN;
+    END IF;
+  END IF;
   _keys := ARRAY(SELECT ROW(${keyNames})::${code}.key FROM ${move}.outbox WHERE link + 0 = _link AND poster >= _oldest
                  ORDER BY poster LIMIT _limit);
   IF cardinality(_keys) = _limit THEN
@@ -282,12 +301,20 @@ BEGIN
       RETURN;
     END IF;
   END IF;
-  IF cardinality(_keys) > 1 THEN
+  IF cardinality(_keys) > 1 AND NOT (${isGroup} AND more) THEN
     _fitting := coalesce(${code}.parcelful(_keys), cardinality(_keys));
     more := more OR _fitting < cardinality(_keys);
     _keys := _keys[:_fitting];
   END IF;
-  IF more OR _spans_links THEN
+  IF ${isGroup} AND more AND NOT reconciling THEN
+    SELECT CASE WHEN b._keys IS NOT NULL THEN b._large END, b._keys INTO deposited, _awaited FROM ${code}.beside_deposit(_link, _oldest, _limit) b;
+  END IF;
+  IF _awaited IS NOT NULL THEN
+    held := '{}';
+    owes_ceilings := CASE WHEN ${hasSequences} THEN ${code}.owes_ceilings(_link, _awaited <> '{}') END;
+    parcel := CASE WHEN _awaited <> '{}' THEN ${code}.pack(_link, _awaited, NULL) END;
+  ELSIF more OR _spans_links THEN
+    _keys := CASE WHEN ${isGroup} THEN _keys[:coalesce(${code}.parcelful(_keys), _limit)] ELSE _keys END;
     SELECT array_agg(key ORDER BY place), array_agg(place ORDER BY place) INTO _awaited, _places
     FROM (SELECT ROW(${keyOfK})::${code}.key AS key, min(k.ordinality) AS place FROM unnest(${code}.keys_of(_first)) WITH ORDINALITY k
           WHERE EXISTS (SELECT FROM ${move}.outbox t WHERE link = _link AND ${versionMatches} OFFSET 0) GROUP BY 1) unsettled;
@@ -453,7 +480,8 @@ END $switchback$;
 ${dropUnused}
 
 -- name: take
--- An earlier release's function may not give the last three, and those names then find the outer columns.
-SELECT taken.* FROM (SELECT NULL::integer AS covered, NULL::integer[] AS held, false AS owes_ceilings) absent,
-  LATERAL (SELECT admitted_at, reconciling, alone, epochs, more, covered, held::text[], owes_ceilings, ${columns}
-    FROM ${code}.take(?, ?, ?::text[])) taken
+-- An earlier release's function may not give the last five, and those names then find the outer columns.
+SELECT taken.* FROM (SELECT NULL::integer AS covered, NULL::integer[] AS held, false AS owes_ceilings, NULL::text AS cursor,
+                            NULL::bigint[] AS deposited) absent,
+  LATERAL (SELECT admitted_at, reconciling, alone, epochs, more, covered, held::text[], owes_ceilings, cursor, deposited::text[], ${columns}
+    FROM ${code}.take(?, ?, ${arguments})) taken

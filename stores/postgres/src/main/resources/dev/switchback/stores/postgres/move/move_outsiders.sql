@@ -13,12 +13,46 @@ BEGIN
     JOIN pg_trigger ON tgrelid = id AND tgname = 'switchback_newcomer_' || id);
 END $switchback$;
 
+-- IMMUTABLE has a plan ask once. Any change of a schema has every plan made again.
+CREATE FUNCTION ${code}.own_schemas() RETURNS oid[] LANGUAGE plpgsql IMMUTABLE AS $switchback$
+BEGIN
+  RETURN ARRAY(SELECT oid FROM pg_namespace WHERE nspname ~ '^switchback[a-z]*_');
+END $switchback$;
+
+-- False if the transaction has changed no definition, and has written only members. To list its locks holds up every session of the server, so
+-- this goes by its counts. Those may include the session's last second, and miss a value from a sequence's cache.
+CREATE FUNCTION ${code}.may_have_strayed() RETURNS boolean LANGUAGE plpgsql SET enable_seqscan = off SET enable_bitmapscan = off SET jit = off AS $switchback$
+BEGIN
+  IF NOT current_setting('track_counts')::boolean OR ${code}.has_changed_rows('pg_class'::regclass)
+     OR ${code}.has_changed_rows('pg_attribute'::regclass) OR ${code}.has_changed_rows('pg_constraint'::regclass)
+     OR ${code}.has_changed_rows('pg_depend'::regclass) OR ${code}.has_changed_rows('pg_trigger'::regclass) THEN
+    RETURN true;
+  END IF;
+  -- pg_class is mostly the server's relations and ours, and this has an index by schema.
+  RETURN EXISTS (
+    SELECT FROM (SELECT oid FROM pg_namespace WHERE NOT starts_with(nspname, 'pg_') AND nspname <> 'information_schema'
+                   AND oid <> ALL (${code}.own_schemas()) OFFSET 0) s,
+      LATERAL (SELECT objid FROM pg_depend
+               WHERE (refclassid, refobjid, classid) = ('pg_namespace'::regclass, s.oid, 'pg_class'::regclass) OFFSET 0) d
+    WHERE CASE WHEN ${code}.has_changed_rows(objid) THEN NOT EXISTS (
+                 SELECT FROM pg_trigger WHERE (tgrelid, tgname) = (coalesce(pg_partition_root(objid), objid), 'switchback_emptied') OFFSET 0)
+               WHEN ${isOld} AND pg_stat_get_xact_blocks_fetched(objid) > 0 THEN EXISTS (
+                 SELECT FROM pg_sequence WHERE seqrelid = objid
+                   AND (pg_identify_object('pg_class'::regclass, seqrelid, 0)).identity <> ALL (${sequences}) OFFSET 0) END
+    UNION ALL
+    SELECT FROM pg_sequence WHERE CASE WHEN ${isOld} AND seqcache > 1
+      THEN (pg_identify_object('pg_class'::regclass, seqrelid, 0)).identity <> ALL (${sequences}) END);
+END $switchback$;
+
 CREATE FUNCTION ${code}.require_only_members() RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
   _table record;
   _mirrored boolean;
   _may_have_gone boolean := pg_stat_get_xact_tuples_deleted('pg_class'::regclass) > 0;
 BEGIN
+  IF NOT ${code}.may_have_strayed() THEN
+    RETURN;
+  END IF;
   FOR _table IN
     SELECT coalesce(pg_partition_root(c.oid), c.oid) AS id, bool_or(l.mode <> 'RowExclusiveLock') AS altered, bool_or(written) AS written,
            bool_and(pg_has_role(relowner, 'USAGE')) AS ours, bool_and(c.relkind = 'S') AS is_sequence

@@ -54,24 +54,25 @@ BEGIN
                  WHERE id = ANY (_used) OR pg_stat_get_xact_numscans(id) + pg_stat_get_xact_blocks_fetched(id) > 0);
 END $switchback$;
 
--- Whether this transaction has used a table that has an unsettled write. A savepoint that is rolled back gives up its
--- locks, and a parallel worker counts its scans by itself, so neither would do alone.
+-- A savepoint that is rolled back gives up its locks, and a parallel worker counts its scans by itself, so neither would do alone.
+CREATE FUNCTION ${code}.has_used_any(_relations oid[]) RETURNS boolean LANGUAGE plpgsql AS $switchback$
+BEGIN
+  RETURN NOT current_setting('track_counts')::boolean
+      OR EXISTS (SELECT FROM unnest(_relations) id WHERE pg_stat_get_xact_numscans(id) > 0)
+      OR EXISTS (SELECT FROM pg_lock_status()
+                 WHERE pid = pg_backend_pid() AND locktype = 'relation' AND mode <> 'SIReadLock' AND relation = ANY (_relations));
+END $switchback$;
+
+-- Whether this transaction has used a table that has an unsettled write.
 CREATE OR REPLACE FUNCTION ${sql}.met_unsettled_table(_links integer[]) RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER ${pinned} AS $switchback$
-DECLARE
-  _relations oid[];
-  _locked oid[];
 BEGIN
   IF ${code}.has_untold_numbers() OR ${code}.may_be_ahead(_links) THEN
     RETURN true;
   ELSIF NOT ${code}.has_unsettled(_links) THEN
     RETURN false;
   END IF;
-  _relations := ${code}.unsettled_relations(_links);
-  _locked := ARRAY(SELECT relation FROM pg_lock_status() WHERE pid = pg_backend_pid() AND locktype = 'relation'
-                                                           AND mode <> 'SIReadLock');
-  RETURN NOT current_setting('track_counts')::boolean OR EXISTS (
-    SELECT FROM unnest(_relations) id WHERE id = ANY (_locked) OR pg_stat_get_xact_numscans(id) > 0);
+  RETURN ${code}.has_used_any(${code}.unsettled_relations(_links));
 END $switchback$;
 
 -- A row, a page of a table or an index, or all of one. Those parts that it lacks are null.

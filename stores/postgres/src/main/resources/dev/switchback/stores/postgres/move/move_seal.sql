@@ -25,8 +25,20 @@ BEGIN
       AND c.relnamespace::regnamespace::text ~ '^"?switchbackgate_');
 END $switchback$;
 
--- Notes the keys for the seal. A held cursor is run at commit, which SET CONSTRAINTS cannot bring forward as it would a
--- deferred trigger. Only the seal closes it.
+-- A held cursor is run at commit, which SET CONSTRAINTS cannot bring forward as it would a deferred trigger. Only the seal closes it.
+CREATE FUNCTION ${code}.guard_commit() RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_cursors WHERE name = ${guard}) THEN
+    -- A procedure that runs in no block could close the cursor and commit. The port's blocks hold the gate.
+    -- It also says so, which spares a look at every lock of the server's.
+    IF ${code}.is_port() AND current_setting('switchback.at_gate', true) IS DISTINCT FROM 'on' AND NOT ${code}.holds_gate() THEN
+      PERFORM ${code}.refuse_unsealed();
+    END IF;
+    EXECUTE format('DECLARE %I CURSOR WITH HOLD FOR SELECT %s.refuse_unsealed()', ${guard}, ${codeName});
+  END IF;
+END $switchback$;
+
+-- Notes the keys for the seal.
 CREATE FUNCTION ${code}.hold_written(_keys ${code}.key[]) RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
   _link integer;
@@ -47,15 +59,7 @@ BEGIN
     _ignored := ${code}.keep_to_link(_link);
   END LOOP;
   IF _link IS NOT NULL AND coalesce(current_setting(${held}, true), '') = '' THEN
-    IF NOT EXISTS (SELECT FROM pg_cursors WHERE name = ${guard}) THEN
-      -- A procedure that runs in no block could close the cursor and commit. The port's blocks hold the gate.
-      -- It also says so, which spares a look at every lock of the server's.
-      IF ${code}.is_port() AND current_setting('switchback.at_gate', true) IS DISTINCT FROM 'on'
-         AND NOT ${code}.holds_gate() THEN
-        _ignored := ${code}.refuse_unsealed();
-      END IF;
-      EXECUTE format('DECLARE %I CURSOR WITH HOLD FOR SELECT %s.refuse_unsealed()', ${guard}, ${codeName});
-    END IF;
+    _ignored := ${code}.guard_commit();
   END IF;
 END $switchback$;
 
@@ -133,9 +137,10 @@ BEGIN
     SELECT FROM ${code}.touched(${code}.catalogs(true) || ${code}.catalogs(false)
                                 || '{pg_largeobject, pg_largeobject_metadata, pg_statistic}'::regclass[])
     UNION ALL
-    SELECT FROM pg_class c WHERE c.oid >= 16384 AND CASE
-      WHEN relkind NOT IN ('r', 'm') THEN relkind = 'f'
-      WHEN ${code}.has_changed_rows(c.oid) THEN ${isApplications} AND coalesce(pg_partition_root(c.oid), c.oid) <> ALL (${tables}) END);
+    SELECT FROM pg_foreign_table
+    UNION ALL
+    SELECT FROM ${code}.applications_objects() WHERE CASE WHEN catalog = 'pg_class'::regclass AND ${code}.has_changed_rows(id) THEN EXISTS (
+      SELECT FROM pg_class c WHERE c.oid = id AND ${isApplications} AND coalesce(pg_partition_root(c.oid), c.oid) <> ALL (${tables}) OFFSET 0) END);
 END $switchback$;
 
 -- Whether its locks tell of a change that the old store's records could not bring back. What it has dropped is no
@@ -145,10 +150,12 @@ END $switchback$;
 CREATE FUNCTION ${code}.survey_locks(_asks_if_apart boolean, OUT wrote_own_tables boolean, OUT is_apart boolean)
 LANGUAGE plpgsql AS $switchback$
 BEGIN
-  IF NOT ${code}.may_have_written_others() AND (NOT _asks_if_apart OR ${code}.has_only_written()) THEN
+  IF NOT ${code}.may_have_written_others() THEN
     wrote_own_tables := false;
-    is_apart := _asks_if_apart;
-    RETURN;
+    is_apart := _asks_if_apart AND NOT ${code}.may_have_declined() AND ${code}.has_only_written();
+    IF is_apart IS NOT NULL THEN
+      RETURN;
+    END IF;
   END IF;
   SELECT bool_or(
       -- A session's first temporary table empties the schema that an earlier session left, and locks it for that.
@@ -199,14 +206,25 @@ END $switchback$;
 
 CREATE TYPE ${code}.sealing AS (link integer, run bigint, xid bigint, stamps text, prepare_as text, parcel bytea);
 
--- The end of every seal. Nothing may fail once the slot is taken, or the link would wait for the resolver.
+-- Gives the id under which it wrote, which is that of the innermost savepoint. The row has no place yet. Serializable
+-- writers that sought it by the index would fail each other.
+CREATE TYPE ${code}.unplaced AS (writer xid, at tid);
+CREATE FUNCTION ${code}.note_unplaced(_link integer, _own bigint, _keys text, OUT _row ${code}.unplaced) LANGUAGE plpgsql AS $switchback$
+BEGIN
+  INSERT INTO ${move}.journal VALUES (_link, -_own, _keys) RETURNING xmin, ctid INTO _row;
+END $switchback$;
+
+-- The end of every seal. If it fails once the slot is taken, the link waits for the resolver. Only the journal's place comes
+-- later, since a mark may pass any place but one whose slot its drain has seen.
 CREATE FUNCTION ${code}.seal_packed(_link integer, _packed ${code}.parcel, _steps ${code}.step[], _prepares boolean,
                                     _is_apart boolean, _gaps bigint)
 RETURNS ${code}.sealing LANGUAGE plpgsql AS $switchback$
 DECLARE
   _run bigint := (SELECT admitted_at FROM ${move}.links WHERE link = _link);
   _own bigint := pg_current_xact_id()::text;
-  _innermost bigint := ${code}.note_changed(_link, _packed.keys::${code}.key[])::text;
+  -- A lone routed write has no units, and no savepoint.
+  _noted ${code}.unplaced := CASE WHEN _packed.units IS NOT NULL THEN ${code}.note_unplaced(_link, _own, _packed.keys) END;
+  _innermost bigint := _noted.writer::text;
   -- An error under a savepoint frees only what was locked there. So the slot gets the xid of the innermost one.
   _xid bigint := _own + coalesce(_innermost - _own & 4294967295, 0);
   _parcel bytea := convert_to(_packed::text, getdatabaseencoding()) || '\x00'::bytea
@@ -221,7 +239,13 @@ DECLARE
     -- It frees the rows of a holder that is paused or cut off, once the landing has had its time.
     set_config('idle_in_transaction_session_timeout', _hold_millis::text, true),
     ${code}.take_slot(_link, CASE WHEN _prepares THEN -_xid ELSE _xid END, _is_apart, _gaps));
+  _place bigint := ${code}.count_up(${placesName}, _packed.size);
 BEGIN
+  IF _innermost IS NULL THEN
+    INSERT INTO ${move}.journal VALUES (_link, _place, _packed.keys);
+  ELSE
+    UPDATE ${move}.journal SET place = _place WHERE ctid = _noted.at;
+  END IF;
   RETURN _sealed;
 END $switchback$;
 
@@ -237,6 +261,8 @@ DECLARE
   _steps ${code}.step[];
   _links integer[];
   _packed ${code}.parcel;
+  _taken ${code}.taken_steps;
+  _sealed ${code}.sealing;
   _wrote_own_tables boolean := false;
   _is_apart boolean := true;
   _prepares boolean;
@@ -246,12 +272,31 @@ BEGIN
     _keys := ARRAY[_lone::${code}.key];
     _links := ARRAY[current_setting(${writtenLink})::integer];
   ELSIF (CASE WHEN current_setting('transaction_read_only')::boolean THEN ${code}.has_written() ELSE _own IS NOT NULL END) THEN
-    WITH taken AS (DELETE FROM ${code}.steps t WHERE t.xid = _own RETURNING t.*)
-    SELECT array_agg(ROW(${keyOfK})::${code}.key ORDER BY ${keyOfK}) FILTER (WHERE step = 0),
-           array_agg(DISTINCT ${linkOfK}) FILTER (WHERE step = 0),
-           array_agg(ROW(step, ROW(${keyOfK}), rekeyed, ended, record)::${code}.step)
-             FILTER (WHERE ended OR rekeyed OR step < 0)
-    INTO _keys, _links, _steps FROM taken k;
+    IF ${isGroup} THEN
+      -- An agent's own transaction goes whole or not at all.
+      IF coalesce(current_setting(${held}, true), '') = '' AND ${code}.may_be_large() THEN
+        _taken := ${code}.take_part(_own);
+      END IF;
+      IF _taken.keys IS NULL THEN
+        _taken := ${code}.take_steps(_own);
+      END IF;
+      _keys := _taken.keys;
+      _steps := _taken.steps;
+      _packed := _taken.packed;
+      _links := '{0}';
+      IF _packed.settled IS NOT NULL THEN
+        IF NOT (_packed.settled::${code}.part_label).is_last THEN
+          RETURN ${code}.sealing_of_part(_packed);
+        END IF;
+      END IF;
+    ELSE
+      WITH taken AS (DELETE FROM ${code}.steps t WHERE t.xid = _own RETURNING t.*)
+      SELECT array_agg(ROW(${keyOfK})::${code}.key ORDER BY ${keyOfK}) FILTER (WHERE step = 0),
+             array_agg(DISTINCT ${linkOfK}) FILTER (WHERE step = 0),
+             array_agg(ROW(step, ROW(${keyOfK}), rekeyed, ended, record)::${code}.step)
+               FILTER (WHERE ended OR rekeyed OR step < 0)
+      INTO _keys, _links, _steps FROM taken k;
+    END IF;
   END IF;
   IF _keys IS NULL THEN
     _ignored := ${code}.require_current(_gaps);
@@ -259,7 +304,8 @@ BEGIN
   ELSIF coalesce(_lone, '') = '' THEN
     -- To measure a few records is to read them, so those are measured once they are packed.
     _ignored := concat(${code}.keep_to_link(_links[1]), ${code}.keep_to_link(_links[cardinality(_links)]),
-                       CASE WHEN cardinality(_keys) > 16 THEN ${code}.require_portable(_keys) END,
+                       CASE WHEN cardinality(_keys) > CASE WHEN ${isGroup} AND coalesce(current_setting(${held}, true), '') = '' THEN ${unitRecords} ELSE 16 END
+                            THEN ${code}.require_portable(_keys) END,
                        ${code}.close_guard());
   END IF;
   _ignored := CASE WHEN ${movesWhole} THEN ${code}.require_no_large_object() END;
@@ -269,11 +315,16 @@ BEGIN
     FROM ${code}.survey_locks(${onlyLink} IS NULL AND coalesce(current_setting(${held}, true), '') = '');
   END IF;
   _prepares := ${code}.must_prepare(_wrote_own_tables);
-  _packed := ${code}.pack(_links[1], _keys,
-                          CASE WHEN coalesce(_lone, '') = '' THEN array_fill(_own, ARRAY[cardinality(_keys)]) END);
+  IF _packed.size IS NULL THEN
+    _packed := ${code}.pack(_links[1], _keys, CASE WHEN coalesce(_lone, '') = '' THEN array_fill(_own, ARRAY[cardinality(_keys)]) END);
+  END IF;
   _ignored := CASE WHEN octet_length(_packed.records) > ${unitBytes} THEN ${code}.require_portable(_keys) END;
   _packed.sequences := coalesce(_numbers, _packed.sequences);
-  RETURN ${code}.seal_packed(_links[1], _packed, _steps, _prepares, _is_apart, _gaps);
+  _sealed := ${code}.seal_packed(_links[1], _packed, _steps, _prepares, _is_apart, _gaps);
+  IF _packed.settled IS NOT NULL THEN
+    PERFORM ${code}.end_parts(_own);
+  END IF;
+  RETURN _sealed;
 END $switchback$;
 
 -- An agent's last statement. A lone write that has packed itself has also pinned the session's settings.
@@ -359,7 +410,7 @@ END $switchback$;
 GRANT EXECUTE ON FUNCTION ${sql}.seal, ${sql}.unseal, ${sql}.may_commit, ${sql}.outwait_orphans, ${sql}.require_no_orphans TO PUBLIC;
 
 -- name: begin_held
-SELECT ${code}.begin_held(${link})
+SELECT ${code}.begin_held(?)
 
 -- name: seal_held
 SET CONSTRAINTS ALL IMMEDIATE;

@@ -7,10 +7,14 @@
 -- They mean something only in the run that wrote them, and each readmit empties its link's.
 
 -- name: functions
--- They last as long as the move, so the planner may look them up once for a session.
-CREATE FUNCTION ${code}.slots() RETURNS oid[] LANGUAGE plpgsql IMMUTABLE AS $switchback$
+-- They last as long as the move, so the planner may look them up. It calls the second function for each statement, and the first once for a session.
+CREATE FUNCTION ${code}.find_slots() RETURNS oid[] LANGUAGE plpgsql IMMUTABLE AS $switchback$
 BEGIN
   RETURN ARRAY(SELECT to_regclass(concat(${moveName}, '.slot_', n))::oid FROM generate_series(0, ${mostSlots}) n);
+END $switchback$;
+CREATE FUNCTION ${code}.slots() RETURNS oid[] LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $switchback$
+BEGIN
+  RETURN ${code}.find_slots();
 END $switchback$;
 
 CREATE FUNCTION ${code}.slot(_number integer) RETURNS regclass LANGUAGE sql STABLE AS $switchback$
@@ -42,9 +46,54 @@ EXCEPTION WHEN invalid_parameter_value THEN
   RETURN 'aborted';
 END $switchback$;
 
+-- The same for a loop over the slots, without a savepoint for each. The server knows every number below _given.
+CREATE FUNCTION ${code}.status_of(_xid bigint, _given bigint) RETURNS text LANGUAGE sql AS $switchback$
+  SELECT CASE WHEN _xid < _given THEN pg_xact_status(_xid::text::xid8) ELSE ${code}.status_of(_xid) END
+$switchback$;
+CREATE FUNCTION ${code}.given_xids() RETURNS bigint LANGUAGE sql STABLE AS $switchback$
+  SELECT pg_snapshot_xmax(pg_current_snapshot())::text::bigint
+$switchback$;
+
 CREATE FUNCTION ${code}.is_lost(_xid bigint) RETURNS boolean LANGUAGE sql AS $switchback$
   SELECT CASE WHEN _xid > 0 THEN ${code}.status_of(_xid) IS NOT DISTINCT FROM 'aborted' ELSE false END
 $switchback$;
+
+-- Each slot that is read takes a lock from the server's shared table. A burst fills many, which slows every transaction and so fills more.
+-- So this holds a transaction id below which no slot has a lost one, or 0. If none has been aborted since, the slots need not be read.
+-- That stays true, since all below it have ended. A transaction that keeps its locks has not, and so holds this at 0.
+CREATE SEQUENCE ${code}.whole_below MINVALUE 0;
+
+-- Readers and seals call it under different search paths, and each would have it planned again.
+CREATE FUNCTION ${code}.none_is_lost() RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $switchback$
+DECLARE
+  _count integer := ${code}.in_slot(0);
+  _from bigint;
+  _given bigint;
+BEGIN
+  IF _count <= ${fewSlots} OR current_setting('transaction_isolation') NOT LIKE 'read%committed' THEN
+    RETURN false;
+  END IF;
+  _from := pg_sequence_last_value(${wholeBelow});
+  _given := ${code}.given_xids();
+  IF (_from > 0 AND _given - _from BETWEEN 0 AND 16 * _count) IS NOT TRUE THEN
+    RETURN false;
+  END IF;
+  FOR _step IN 0 .. _given - _from - 1 LOOP
+    IF pg_xact_status((_from + _step)::text::xid8) = 'aborted' THEN
+      RETURN false;
+    END IF;
+  END LOOP;
+  RETURN true;
+END $switchback$;
+
+-- For a seal that has found none lost, and knew before it looked that all below _ended had ended. Undoing the block frees the lock.
+CREATE FUNCTION ${code}.note_none_lost(_ended bigint) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  PERFORM setval(${wholeBelow}, _ended) WHERE pg_try_advisory_xact_lock(${slotLocks}, ${wholeBelow}::regclass::integer);
+  RAISE SQLSTATE 'SB000';
+EXCEPTION WHEN SQLSTATE 'SB000' THEN
+  NULL;
+END $switchback$;
 
 -- How many commits the server has rolled forward. Any link's may have been read, so they share the count.
 CREATE FUNCTION ${code}.gaps(_link integer) RETURNS bigint LANGUAGE sql AS $switchback$
@@ -55,15 +104,24 @@ $switchback$;
 -- The slots come first, since release counts a gap before it empties one. Another link's count only while it is mirrored.
 CREATE FUNCTION ${code}.require_none_missed(_link integer, _gaps bigint) RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
+  _ended bigint := pg_snapshot_xmin(pg_current_snapshot())::text;
+  _given bigint := ${code}.given_xids();
+  _is_whole boolean := true;
   _entry bigint;
+  _xid bigint;
+  _status text;
   _beside bigint;
+  _ignored text;
 BEGIN
-  FOR _number IN 1 .. ${code}.in_slot(0) LOOP
+  FOR _number IN 1 .. CASE WHEN ${code}.none_is_lost() THEN 0 ELSE ${code}.in_slot(0) END LOOP
     _entry := ${code}.in_slot(_number);
-    IF ${code}.keeps_locks(_entry) AND ${code}.link_in(_entry) = _link THEN
-      PERFORM ${code}.refuse_for_doubt() WHERE ${code}.status_of(${code}.xid_in(_entry)) = 'in progress';
-    END IF;
-    CONTINUE WHEN NOT ${code}.is_lost(${code}.xid_in(_entry));
+    _xid := ${code}.xid_in(_entry);
+    CONTINUE WHEN _xid <= 0;
+    _status := ${code}.status_of(_xid, _given);
+    CONTINUE WHEN (_status = 'aborted' OR _status = 'in progress' AND ${code}.keeps_locks(_entry) AND ${code}.link_in(_entry) = _link) IS NOT TRUE;
+    _is_whole := false;
+    -- A holder that is refused empties its slot and then rolls back, and may have done both since the slot was read.
+    CONTINUE WHEN ${code}.xid_in(${code}.in_slot(_number)) <> _xid;
     IF ${code}.link_in(_entry) = _link THEN
       PERFORM ${code}.refuse_for_doubt();
     END IF;
@@ -71,6 +129,10 @@ BEGIN
       _beside := CASE WHEN _beside IS NULL OR ${code}.is_apart(_beside) THEN _entry ELSE _beside END;
     END IF;
   END LOOP;
+  IF _is_whole AND ${code}.in_slot(0) > ${fewSlots} AND NOT current_setting('transaction_read_only')::boolean
+     AND _ended > coalesce(pg_sequence_last_value(${wholeBelow}), 0) + 8 THEN
+    _ignored := ${code}.note_none_lost(_ended);
+  END IF;
   IF _beside IS NOT NULL THEN
     PERFORM ${code}.require_bystander(${code}.link_in(_beside), ${code}.is_apart(_beside));
   END IF;
@@ -85,10 +147,15 @@ BEGIN
   RAISE serialization_failure USING MESSAGE = 'switchback: an earlier commit is in doubt', HINT = 'Retry the transaction.';
 END $switchback$;
 
--- The writers of an old shard that has fallen silent must leave slots for the other links.
-CREATE FUNCTION ${code}.has_its_share(_link integer) RETURNS boolean LANGUAGE plpgsql AS $switchback$
+-- The writers of an old shard that has fallen silent must leave slots for the other links. So each needs one of its link's permits.
+CREATE FUNCTION ${code}.take_permit(_link integer, _xid bigint) RETURNS boolean LANGUAGE plpgsql AS $switchback$
 BEGIN
-  RETURN (SELECT count(*) FROM ${code}.slots_of(_link) WHERE ${code}.status_of(abs(xid)) = 'in progress') >= ${slotsOfALink};
+  FOR _step IN 1 .. ${slotsOfALink} LOOP
+    IF pg_try_advisory_xact_lock(${permitLocks} + _link * ${mostPermits} + (abs(_xid) + _step) % ${slotsOfALink}) THEN
+      RETURN true;
+    END IF;
+  END LOOP;
+  RETURN false;
 END $switchback$;
 
 -- The last act of a seal. A lost transaction has given up its slot's lock, so the checks follow the locking. One that
@@ -97,14 +164,18 @@ CREATE FUNCTION ${code}.take_slot(_link integer, _xid bigint, _is_apart boolean,
 LANGUAGE plpgsql AS $switchback$
 DECLARE
   _number integer := 0;
+  _given bigint := ${code}.given_xids();
+  _has_permit boolean := ${code}.take_permit(_link, _xid);
+  _none_is_lost boolean := ${code}.none_is_lost();
   _slot regclass;
+  _last bigint;
   _pauses integer := 0;
   _ignored text;
 BEGIN
   LOOP
     _number := _number + 1;
     _slot := ${code}.slot(_number);
-    IF _slot IS NULL OR _number = ${slotsOfALink} + 1 AND ${code}.has_its_share(_link) THEN
+    IF _slot IS NULL OR NOT _has_permit THEN
       _pauses := _pauses + 1;
       IF _pauses > 500 THEN
         RAISE serialization_failure USING MESSAGE = 'switchback: too many commits are waiting for the old store',
@@ -112,11 +183,17 @@ BEGIN
       END IF;
       _number := 0;
       _ignored := concat(${code}.require_none_missed(_link, _gaps), pg_sleep(0.002));
-    ELSIF NOT ${code}.is_lost(${code}.xid_in(${code}.in_slot(_number))) THEN
-      IF pg_try_advisory_xact_lock(${slotLocks}, _slot::integer) THEN
-        EXIT WHEN NOT ${code}.is_lost(${code}.xid_in(${code}.in_slot(_number)));
-      END IF;
+      _has_permit := _has_permit OR ${code}.take_permit(_link, _xid);
+      _none_is_lost := ${code}.none_is_lost();
+      CONTINUE;
     END IF;
+    IF NOT _none_is_lost THEN
+      _last := ${code}.xid_in(${code}.in_slot(_number));
+      CONTINUE WHEN _last > 0 AND ${code}.status_of(_last, _given) IN ('in progress', 'aborted');
+    END IF;
+    CONTINUE WHEN NOT pg_try_advisory_xact_lock(${slotLocks}, _slot::integer);
+    _last := ${code}.xid_in(${code}.in_slot(_number));
+    EXIT WHEN (_last > 0 AND ${code}.status_of(_last, _given) = 'aborted') IS NOT TRUE;
   END LOOP;
   WHILE ${code}.in_slot(0) < _number LOOP
     _ignored := ${code}.count_up(${code}.slot(0), 1);
@@ -130,13 +207,14 @@ END $switchback$;
 CREATE FUNCTION ${code}.give_up_idle_slots() RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
   _count integer := ${code}.in_slot(0);
+  _given bigint := ${code}.given_xids();
   _wanted integer := 2;
 BEGIN
   IF _count <= 2 * _wanted OR current_setting('transaction_read_only')::boolean THEN
     RETURN;
   END IF;
   SELECT _wanted + coalesce(max(n), 0) INTO _wanted FROM generate_series(1, _count) n, ${code}.xid_in(${code}.in_slot(n)) xid
-  WHERE xid <> 0 AND (${code}.status_of(abs(xid)) = 'in progress' OR ${code}.is_lost(xid));
+  WHERE xid <> 0 AND ${code}.status_of(abs(xid), _given) IN ('in progress', CASE WHEN xid > 0 THEN 'aborted' END);
   IF _count <= 2 * _wanted OR NOT pg_try_advisory_xact_lock(${slotLocks}, ${code}.slot(0)::integer) THEN
     RETURN;
   END IF;
@@ -172,6 +250,8 @@ CREATE FUNCTION ${code}.empty_slots(_link integer) RETURNS void LANGUAGE plpgsql
 DECLARE
   _held record;
 BEGIN
+  -- It may come from a dump of a server that had given out more.
+  PERFORM setval(${wholeBelow}, 0);
   PERFORM nextval(${gapsName}) FROM ${code}.slots_of(_link) WHERE ${code}.is_lost(xid);
   FOR _held IN SELECT * FROM ${code}.slots_of(_link) WHERE xid > 0 AND ${code}.status_of(xid) <> 'committed' LOOP
     PERFORM pg_advisory_xact_lock(${slotLocks}, ${code}.slot(_held.number)::integer);
@@ -220,6 +300,11 @@ DECLARE
   _lost boolean := false;
   _preparing boolean := false;
 BEGIN
+  IF ${code}.none_is_lost() THEN
+    IF NOT EXISTS (SELECT FROM pg_prepared_xact() WHERE starts_with(gid, concat(${preparedPrefix}, _link, ':'))) THEN
+      RETURN false;
+    END IF;
+  END IF;
   FOR _number IN 1 .. ${code}.in_slot(0) LOOP
     _entry := ${code}.in_slot(_number);
     CONTINUE WHEN ${code}.link_in(_entry) <> _link;
@@ -227,12 +312,12 @@ BEGIN
     IF ${code}.keeps_locks(_entry) THEN
       _lost := _lost OR ${code}.status_of(_xid) IN ('in progress', 'aborted') IS TRUE;
     -- None from there on has ended. One from before a dump may not even have begun, and is an error to ask about.
-    ELSIF abs(_xid) >= pg_snapshot_xmax(pg_current_snapshot())::text::bigint THEN
+    ELSIF abs(_xid) >= ${code}.given_xids() THEN
       _preparing := _preparing OR _xid < 0;
     ELSIF _xid < 0 THEN
       _preparing := _preparing OR pg_xact_status((-_xid)::text::xid8) IS NOT DISTINCT FROM 'in progress';
     ELSE
-      _lost := _lost OR ${code}.is_lost(_xid);
+      _lost := _lost OR _xid > 0 AND pg_xact_status(_xid::text::xid8) IS NOT DISTINCT FROM 'aborted';
     END IF;
   END LOOP;
   IF NOT (_lost OR _preparing) THEN
@@ -257,52 +342,48 @@ END $switchback$;
 
 -- Those that are sealed and have not ended, and the lost ones, which during a readmit are left to that. A transaction
 -- goes from its slot to the prepared ones, so they are read in that order.
-CREATE FUNCTION ${code}.in_flight(_link integer)
-RETURNS TABLE (run bigint, xid bigint, state text, millis bigint, slot integer) LANGUAGE plpgsql AS $switchback$
+CREATE TYPE ${code}.unended AS (link integer, run bigint, xid bigint, state text, millis bigint, slot integer);
+CREATE FUNCTION ${code}.in_flight(_links integer[]) RETURNS SETOF ${code}.unended
+LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan SET jit = off AS $switchback$
 DECLARE
-  _run bigint;
-  _reconciling boolean;
-  _numbers integer[];
-  _keeping boolean[];
-  _xids bigint[];
+  _served ${move}.links[] := ARRAY(
+    SELECT l FROM ${move}.links l WHERE link = ANY (_links) AND NOT reconciling
+      AND EXISTS (SELECT FROM ${code}.valid_fences f WHERE f.link = l.link AND NOT alone OFFSET 0));
+  _given bigint := ${code}.given_xids();
+  _slotted ${code}.unended[];
+  _gids text[];
 BEGIN
-  SELECT admitted_at, reconciling INTO _run, _reconciling FROM ${move}.links
-  WHERE link = _link AND EXISTS (SELECT FROM ${code}.valid_fences WHERE link = _link AND NOT alone);
-  IF NOT _reconciling THEN
-    SELECT array_agg(s.number), array_agg(s.xid), array_agg(s.keeps_locks) INTO _numbers, _xids, _keeping FROM ${code}.slots_of(_link) s;
-  END IF;
+  _slotted := ARRAY(
+    WITH slotted AS MATERIALIZED (
+      SELECT n, entry, xid, ${code}.status_of(abs(xid), _given) AS status
+      FROM generate_series(1, ${code}.in_slot(0)::integer) n, ${code}.in_slot(n) entry, ${code}.xid_in(entry) xid
+      WHERE entry <> 0 AND ${code}.link_in(entry) = ANY (_links))
+    SELECT ROW(l.link, l.admitted_at, abs(s.xid), CASE WHEN status = 'aborted' OR ${code}.keeps_locks(entry) THEN 'LOST' ELSE 'OPEN' END, 0, n)::${code}.unended
+    FROM slotted s JOIN unnest(_served) l ON l.link = ${code}.link_in(entry)
+    WHERE status = 'in progress' OR status = 'aborted' AND s.xid > 0 ORDER BY n);
+  _gids := ARRAY(SELECT gid FROM pg_prepared_xact() WHERE starts_with(gid, ${preparedPrefix}));
   RETURN QUERY
-    WITH prepared AS (SELECT * FROM ${code}.prepared(_link)),
-    slotted AS MATERIALIZED (
-      SELECT s.*, ${code}.status_of(abs(s.xid)) AS status FROM unnest(_xids, _numbers, _keeping) s(xid, n, keeps_locks))
-    SELECT p.run, p.xid, 'PREPARED', p.millis, 0 FROM prepared p
+    WITH prepared AS (
+      SELECT link, p.* FROM (SELECT link FROM unnest(_links) link
+                             WHERE EXISTS (SELECT FROM unnest(_gids) gid WHERE starts_with(gid, concat(${preparedPrefix}, link, ':'))) OFFSET 0) l,
+        ${code}.prepared(link) p)
+    SELECT p.link, p.run, p.xid, 'PREPARED', p.millis, 0 FROM prepared p
     UNION ALL
-    SELECT _run, abs(s.xid), CASE WHEN status = 'aborted' OR s.keeps_locks THEN 'LOST' ELSE 'OPEN' END, 0, n FROM slotted s
-    WHERE (status = 'in progress' OR status = 'aborted' AND s.xid > 0)
-      AND NOT EXISTS (SELECT FROM prepared p WHERE (p.run, p.xid) = (_run, abs(s.xid)));
+    SELECT * FROM unnest(_slotted) s WHERE NOT EXISTS (SELECT FROM prepared p WHERE (p.link, p.run, p.xid) = (s.link, s.run, s.xid));
 END $switchback$;
 
 -- A resolver's look, in a transaction of its own.
-CREATE FUNCTION ${code}.unfinished(_link integer)
-RETURNS TABLE (run bigint, xid bigint, state text, millis bigint, slot integer) LANGUAGE plpgsql AS $switchback$
+CREATE FUNCTION ${code}.with_unfinished(_links integer[]) RETURNS SETOF ${code}.unended LANGUAGE plpgsql AS $switchback$
 BEGIN
-  RETURN QUERY SELECT * FROM ${code}.in_flight(_link);
+  RETURN QUERY SELECT * FROM ${code}.in_flight(_links);
   PERFORM ${code}.give_up_idle_slots();
 END $switchback$;
 
--- Those of the links in which that look could find something, by one reading of the slots and then of the prepared ones.
-CREATE FUNCTION ${code}.with_unfinished(_links integer[]) RETURNS SETOF integer LANGUAGE plpgsql AS $switchback$
-DECLARE
-  _slotted integer[] := ARRAY(
-    SELECT ${code}.link_in(entry) FROM generate_series(1, ${code}.in_slot(0)::integer) n, ${code}.in_slot(n) entry
-    WHERE entry <> 0 AND ${code}.status_of(abs(${code}.xid_in(entry))) IN ('in progress', 'aborted'));
-  _prepared text[] := ARRAY(SELECT gid FROM pg_prepared_xact() WHERE starts_with(gid, ${preparedPrefix}));
+-- As an agent of release 0.6 asks.
+CREATE FUNCTION ${code}.unfinished(_link integer)
+RETURNS TABLE (run bigint, xid bigint, state text, millis bigint, slot integer) LANGUAGE plpgsql AS $switchback$
 BEGIN
-  RETURN QUERY SELECT link FROM unnest(_links) link
-    WHERE link = ANY (_slotted) OR EXISTS (SELECT FROM unnest(_prepared) gid WHERE starts_with(gid, concat(${preparedPrefix}, link, ':')));
-  IF NOT FOUND THEN
-    PERFORM ${code}.give_up_idle_slots();
-  END IF;
+  RETURN QUERY SELECT u.run, u.xid, u.state, u.millis, u.slot FROM ${code}.with_unfinished(ARRAY[_link]) u;
 END $switchback$;
 
 -- Whether it is still lost, as it then stays until this transaction ends. One that keeps its locks gives way to this wait.
@@ -314,7 +395,7 @@ BEGIN
     RETURN false;
   END IF;
   PERFORM pg_advisory_xact_lock(${slotLocks}, ${code}.slot(_number)::integer);
-  RETURN EXISTS (SELECT FROM ${code}.in_flight(_link) u
+  RETURN EXISTS (SELECT FROM ${code}.in_flight(ARRAY[_link]) u
     WHERE (u.run, u.xid, u.slot, u.state) = (_run, _xid, _number, 'LOST'));
 END $switchback$;
 
@@ -410,10 +491,10 @@ END $switchback$;
 
 -- name: look
 -- The function takes its snapshots later than this statement, and so the fences are read by another.
-SELECT run, xid, state, millis, slot, ${runOfServer}, link FROM ${links} link, ${code}.unfinished(link)
+SELECT run, xid, state, millis, slot, ${runOfServer}, link FROM ${unended}
 
 -- name: fences
-SELECT admitted_at, ARRAY(SELECT epoch FROM ${code}.valid_fences f WHERE f.link = l.link ORDER BY bucket),
+SELECT admitted_at, ARRAY(SELECT epoch FROM ${code}.valid_fences f WHERE f.link = l.link AND NOT ${hasGivenUp} ORDER BY bucket),
        coalesce(pg_sequence_last_value(to_regclass(${moveName} || '.gaps')), 0), ${listenersDue},
        (SELECT note & 1023 FROM pg_sequence_last_value(to_regclass(${moveName} || '.held_up')) note
         WHERE note >> 10 > extract(epoch FROM clock_timestamp()) - 10 AND note & 1023 <> l.link), link

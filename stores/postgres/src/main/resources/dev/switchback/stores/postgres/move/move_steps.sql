@@ -7,11 +7,13 @@
 -- left out. One at step -2 says that they are statements on mapped tables. A step has ended once its records are here.
 -- It has rekeyed if an UPDATE changed a row's key, which would land as a delete and an insert.
 -- A row at step -3 says that separate clients share the transaction.
+-- A row of move_images.sql has its record's version too, and none at step 0.
 CREATE TABLE ${code}.steps (
   xid bigint, step integer, ${keyDefinition}, rekeyed boolean NOT NULL, ended boolean NOT NULL DEFAULT false,
-    record text,
+    record text, epoch bigint, counter bigint,
   PRIMARY KEY (xid, step, ${keyNames}));
 CREATE TYPE ${code}.step AS (step integer, key ${code}.key, rekeyed boolean, ended boolean, record text);
+CREATE TYPE ${code}.taken_steps AS (keys ${code}.key[], steps ${code}.step[], packed ${code}.parcel);
 CREATE TYPE ${code}.progress AS (step integer, ended boolean, statement text, bytes bigint);
 
 -- Gives these keys of the step their records, and says how many bytes the transaction's steps then take. Past _most, the step does not end.
@@ -55,6 +57,12 @@ BEGIN
   RETURN NULL;
 END $switchback$;
 
+CREATE FUNCTION ${code}.progress_found() RETURNS ${code}.progress LANGUAGE plpgsql AS $switchback$
+BEGIN
+  RETURN (SELECT ROW(coalesce(max(step), 0) + 1, false, NULL, coalesce(sum(octet_length(record)), 0))::${code}.progress
+          FROM ${code}.steps WHERE xid = (SELECT pg_current_xact_id()::text::bigint) AND step > 0);
+END $switchback$;
+
 -- Adds records to the step under way. _ends is false for what a trigger wrote, which is a part of its statement's step.
 -- A statement comes in parts, one for each table, event and batch, which have the same _statement. Its keys' actions and its
 -- triggers may write after a part has ended the step, and those records are read again.
@@ -75,9 +83,8 @@ BEGIN
   -- It is the first, or RESET ALL has come between.
   IF _so_far.step IS NULL THEN
     -- Serializable writers that look would fail each other. One whose only row here is its key's has no step to find.
-    SELECT coalesce(max(step), 0) + 1, false, NULL, coalesce(sum(octet_length(record)), 0) INTO _so_far
-    FROM ${code}.steps WHERE xid = _own AND step > 0
-      AND (SELECT pg_stat_get_xact_tuples_inserted((${codeName} || '.steps')::regclass) <> 1);
+    _so_far := CASE WHEN pg_stat_get_xact_tuples_inserted((${codeName} || '.steps')::regclass) = 1 THEN ROW(1, false, NULL, 0)::${code}.progress
+                    ELSE ${code}.progress_found() END;
     IF NOT (${keepsTables} OR _is_batch) THEN
       INSERT INTO ${code}.steps SELECT _own, -2, k.*, false FROM unnest(_keys[:1]) k ON CONFLICT DO NOTHING;
     END IF;
@@ -97,7 +104,9 @@ BEGIN
     _bytes := CASE WHEN _read._unfit = '{}' THEN _so_far.bytes + 100 + coalesce(octet_length(_written), 0) END;
   END IF;
   IF _bytes <= _most THEN
-    INSERT INTO ${code}.steps SELECT _own, _so_far.step, (_keys[1]).*, _rekeyed, true, _written;
+    -- end_step has put the record off if a deferrable key was doubled.
+    INSERT INTO ${code}.steps AS s SELECT _own, _so_far.step, (_keys[1]).*, _rekeyed, true, _written
+    ON CONFLICT (xid, step, ${keyNames}) DO UPDATE SET rekeyed = s.rekeyed OR excluded.rekeyed, ended = true, record = excluded.record;
     _so_far.bytes := _bytes + 2000;
   ELSIF _so_far.bytes <= _most OR _rekeyed THEN
     IF _rekeyed THEN

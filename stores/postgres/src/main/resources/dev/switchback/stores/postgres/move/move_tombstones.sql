@@ -45,7 +45,7 @@ END $switchback$;
 
 CREATE FUNCTION ${code}.has_copied(k ${code}.key) RETURNS boolean LANGUAGE plpgsql STABLE AS $switchback$
 BEGIN
-  RETURN (SELECT bool_and(copied OR k > ${code}.key_of(upto) OR (coalesce(copied_to, after) IS NOT NULL AND k <= ${code}.key_of(coalesce(copied_to, after))))
+  RETURN (SELECT bool_and(copied OR (upto IS NOT NULL AND k > ${code}.key_of(upto)) OR (coalesce(copied_to, after) IS NOT NULL AND k <= ${code}.key_of(coalesce(copied_to, after))))
           FROM ${move}.ranges WHERE link = ${linkOfK}) IS TRUE;
 END $switchback$;
 
@@ -130,10 +130,21 @@ BEGIN
   PERFORM pg_advisory_xact_lock_shared(${structureLock}), pg_advisory_xact_lock_shared(${carrierLock});
   PERFORM ${code}.require_reconciling(_link, _epoch);
   -- A tombstone that is still here gets the new version too, or a late collection could take it before it is sent.
-  WITH recalled AS (
-    INSERT INTO ${state}.versions AS v
-    SELECT ${keyOfK}, _epoch, k.counter + 1, 0
+  WITH uncopied AS MATERIALIZED (
+    SELECT ${code}.key_of(coalesce(copied_to, after)) AS after, ${code}.key_of(upto) AS upto FROM ${move}.ranges WHERE link = _link AND NOT copied),
+  -- These two leave out only what is not spent. is_spent would take several queries for each record to say so.
+  passed AS MATERIALIZED (
+    SELECT array_agg(ROW(${keyOfK})::${code}.key) AS keys, array_agg(epoch) AS epochs, array_agg(counter) AS counters
     FROM unnest(_parcel.keys::${code}.key[], _parcel.epochs::bigint[], _parcel.counters::bigint[]) k(${keyNames}, epoch, counter)
+    WHERE (NOT ${isOld} AND k.epoch < (SELECT ${code}.first_mark(_link))
+           OR EXISTS (SELECT FROM ${move}.horizons h WHERE h.slice = ${sliceOfK} AND (k.epoch, k.counter) <= (h.epoch, h.counter)))
+      AND NOT EXISTS (SELECT FROM uncopied u WHERE ((u.after).k1 IS NULL OR ROW(${keyOfK})::${code}.key > u.after)
+                                               AND ((u.upto).k1 IS NULL OR ROW(${keyOfK})::${code}.key <= u.upto))),
+  absent AS MATERIALIZED (
+    SELECT k.* FROM passed, unnest(keys, epochs, counters, ${code}.have_roots(keys)) k(${keyNames}, epoch, counter, present) WHERE NOT present),
+  recalled AS (
+    INSERT INTO ${state}.versions AS v
+    SELECT ${keyOfK}, _epoch, k.counter + 1, 0 FROM absent k
     WHERE ${code}.is_spent(ROW(${keyOfK}), k.epoch, k.counter)
       -- A delete would have raised the version, so these rows went some other way, which is for verification to report.
       AND NOT EXISTS (SELECT FROM ${state}.versions t WHERE ${versionMatches} AND (t.epoch, t.counter) = (k.epoch, k.counter) AND t.epoch > 0 OFFSET 0)

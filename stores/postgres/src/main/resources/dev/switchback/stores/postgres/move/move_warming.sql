@@ -5,8 +5,13 @@
 -- A transaction that has written nothing has nothing to seal.
 CREATE FUNCTION ${code}.warm_sealing(_link integer, _keys ${code}.key[]) RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
-  PERFORM ${code}.has_written_own_tables(), ${code}.has_orphan(_link), ${code}.hold_written('{}'), ${code}.close_guard(),
-          ${code}.pack(_link, _keys, NULL), ${code}.seal(${code}.gaps(_link), NULL);
+  PERFORM ${code}.has_written_own_tables(), ${code}.has_only_written(), ${code}.hold_written('{}'), ${code}.close_guard(),
+          ${code}.pack(_link, _keys, NULL), ${code}.seal(${code}.gaps(_link), NULL), ${code}.forget_added('{}'),
+          ${code}.require_two_copies(${code}.changed_part()), ${code}.must_prepare(false);
+  IF ${hasSequences} THEN
+    PERFORM ${code}.untold_numbers(), ${code}.has_untold('{}', true), ${code}.require_in_blocks(${sequences}), ${code}.strayed(${sequences});
+  END IF;
+  PERFORM ${code}.require_no_orphan(_link), ${code}.require_none_missed(_link, ${code}.gaps(_link));
 END $switchback$;
 
 -- For the port's spare session in the new store. Any role may call it, so it ends in a refusal, which takes its locks away.
@@ -18,11 +23,13 @@ BEGIN
   IF ${isOld} OR pg_current_xact_id_if_assigned() IS NOT NULL THEN
     RETURN;
   END IF;
+  -- A few at a time. Hundreds come together, and each would get as much of the processors as the agent does.
+  PERFORM set_config('lock_timeout', '12s', true), pg_advisory_xact_lock(${warmingLocks}, pg_backend_pid() % 4), set_config('lock_timeout', '100ms', true);
   PERFORM pg_advisory_xact_lock_shared(${structureLock}), ${code}.require_no_rewrite(tables, false) FROM ${state}.state;
   _link := (SELECT min(link) FROM ${move}.links);
   _keys := ${code}.keys_between(NULL, NULL, 1);
   PERFORM ${code}.warm_sealing(_link, _keys), ${code}.read_out(_keys), ${code}.bump('{}', 1), ${code}.written_catalog();
-  PERFORM ${code}.enter_slices(false, '{}');
+  PERFORM ${sql}.seal(0, ''), ${code}.enter_slices(false, '{}');
 EXCEPTION WHEN SQLSTATE 'SB421' THEN
   NULL;
 END $switchback$;

@@ -15,6 +15,9 @@ public final class CommitCode {
     /** As move_4_slots.sql makes them. */
     private static final int MOST_SLOTS = 256;
 
+    /** Up to so many are quicker to read than to rule out. */
+    private static final int FEW_SLOTS = 8;
+
     private static final int SLOTS_OF_A_LONE_LINK = 64;
     private static final int LEAST_SLOTS_OF_A_LINK = 16;
 
@@ -29,6 +32,8 @@ public final class CommitCode {
                 .with("packed", names.setting("packed"))
                 .with("sealedIn", names.setting("sealed_in"))
                 .with("gapsName", Sql.literal(names.move() + ".gaps"))
+                .with("wantedAt", Sql.literal(names.code() + ".wanted_at"))
+                .with("wholeBelow", Sql.literal(names.code() + ".whole_below"))
                 .with("placesName", Sql.literal(names.move() + ".places"))
                 .with("preparedPrefix", Sql.literal("switchback:" + names.dataset() + ":"))
                 .with("anyGuard", Sql.literal(GUARD))
@@ -42,6 +47,8 @@ public final class CommitCode {
     public static String functions(SqlTemplate given, Blueprint blueprint, List<Integer> links) {
         int placement = blueprint.keys().slicing().column();
         SqlTemplate template = given.with("mostSlots", MOST_SLOTS)
+                .with("fewSlots", FEW_SLOTS)
+                .with("mostPermits", SLOTS_OF_A_LONE_LINK)
                 .with("slotsOfALink", Math.max(LEAST_SLOTS_OF_A_LINK, SLOTS_OF_A_LONE_LINK / links.size()))
                 .with("onlyLink", links.size() == 1 ? links.getFirst().toString() : "NULL")
                 .with("isOurAdvisoryLock", given.render("move/move_bystanders#is_our_advisory_lock"))

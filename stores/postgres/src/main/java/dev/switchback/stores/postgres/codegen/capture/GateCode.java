@@ -33,6 +33,7 @@ public record GateCode(Blueprint blueprint) {
         return String.join(
                 "\n",
                 template.render("codegen/capture/gate#functions"),
+                isOldOfGroup ? template.render("move/move_named_rows#functions") : "",
                 template.render("codegen/capture/told_types#functions"),
                 template.render("codegen/capture/writers#functions"),
                 move == null

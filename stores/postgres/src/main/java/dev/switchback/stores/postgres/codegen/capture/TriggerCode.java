@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Fills in triggers.sql: the functions, and the triggers that call them. */
 public final class TriggerCode {
+    private static final String NOTES_WRITES = "${code}.notes_writes()";
 
     private final Blueprint blueprint;
     private final Blueprint.@Nullable Migration migration;
@@ -180,6 +181,16 @@ public final class TriggerCode {
     private String afterWrites(MappedTable table) {
         String ofRow = blueprint.isOfAGroup() ? "row_written" : WrittenCode.name(blueprint, table, true);
         String arguments = argumentsOn(table);
+        if (isAdoptedGroup() && !table.table().partitioned()) {
+            // It hardly ever fires, so all that counts is how many conditions a statement has to ask.
+            return trigger(
+                    table,
+                    "switchback_unseen",
+                    "AFTER INSERT OR UPDATE OR DELETE",
+                    Triggers.ROW,
+                    template.fill(NOTES_WRITES),
+                    ofRow + arguments);
+        }
         String direct = Sql.join(
                         "",
                         List.of(TriggerEvent.values()),
@@ -233,10 +244,12 @@ public final class TriggerCode {
                 prefix + event.word(),
                 "AFTER " + event,
                 event.referencing() + " " + Triggers.STATEMENT,
-                blueprint.isOfAGroup() && blueprint.move() == null
-                        ? template.fill("${code}.notes_writes()")
-                        : trust.notStoring(),
+                isAdoptedGroup() ? template.fill(NOTES_WRITES) : trust.notStoring(),
                 call);
+    }
+
+    private boolean isAdoptedGroup() {
+        return blueprint.isOfAGroup() && blueprint.move() == null;
     }
 
     /** For the writes that fire none of the table's statement triggers. */

@@ -84,8 +84,10 @@ public record UntriggeredWrites(Blueprint blueprint) {
     public String around(String arming) {
         boolean isNewStore = blueprint.move() != null && !blueprint.move().isOld();
         List<String> watched = blueprint.next() != null ? blueprint.tableNames() : List.of();
-        SqlTemplate loads =
-                blueprint.template().with("hasEvidence", blueprint.template().render("move/move_loads#has_evidence"));
+        SqlTemplate loads = blueprint
+                .template()
+                .with("hasEvidence", blueprint.template().render("move/move_loads#has_evidence"))
+                .with("wasServing", blueprint.template().render("move/move_loads#was_serving"));
         return String.join(
                 "\n",
                 isNewStore ? loads.render("move/move_loads#before_arming") : "",
@@ -95,9 +97,7 @@ public record UntriggeredWrites(Blueprint blueprint) {
                 blueprint
                         .template()
                         .with("watched", Sql.textArray(watched))
-                        .with(
-                                "wasUnwatched",
-                                isNewStore ? blueprint.template().render("move/move_loads#was_unwatched") : "false")
+                        .with("wasUnwatched", isNewStore ? loads.render("move/move_loads#was_unwatched") : "false")
                         .render("codegen/capture/bypasses#after_arming"),
                 isNewStore ? loads.render("move/move_loads#after_arming") + "\n" : "");
     }

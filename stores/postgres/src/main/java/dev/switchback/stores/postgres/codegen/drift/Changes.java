@@ -57,6 +57,9 @@ public record Changes(Session session, Names names) {
             if (was != null && now != null) {
                 return key().label() + " has changed";
             }
+            if (key().concernsHiddenRows()) {
+                return holder + (was == null ? " is new" : " is gone");
+            }
             return holder + (was == null ? " gained the " : " lost the ") + (kind + " " + name).strip();
         }
     }
@@ -182,6 +185,13 @@ public record Changes(Session session, Names names) {
                 "schema_changed",
                 "the controllers have yet to take back an amendment that their backup lacks",
                 !shapeChanged || hasOnlyGainedPartitionsInAMove() ? Remedies.AMENDED_UNASKED : "run amend");
+    }
+
+    public static Blocker ofAnUntoldDeploy(int amendment) {
+        return Blocker.of(
+                "schema_changed",
+                "the controllers have yet to hear of a deploy, which is amendment " + amendment,
+                Remedies.AMENDED_UNASKED);
     }
 
     private boolean hasOnlyGainedPartitionsInAMove() {

@@ -25,24 +25,19 @@ import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Sql;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
-import java.util.Locale;
 
 /** Fills in the templates of a move's functions. */
 public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
 
-    private static final String IN_LINK = " AND link = _link";
+    static final String IN_LINK = " AND link = _link";
 
-    /** The most that one transaction may write in the new store until contract, since it travels in one parcel. */
+    /** The most of a transaction of the new store that travels in one parcel. A group's goes in parts beyond that, and any other is refused. */
     private static final int UNIT_RECORDS = 20_000;
 
     private static final int UNIT_BYTES = 16 << 20;
 
-    public static final String LIMITS = String.format(
-            Locale.ROOT,
-            "From cutover until contract the schema may not change, and a transaction may write or truncate %,d rows of %d MB in all,"
-                    + " so roll back for those, and cut over again. Other SQL waits while a large one is carried over.",
-            UNIT_RECORDS,
-            UNIT_BYTES >> 20);
+    public static final String LIMITS =
+            "From cutover until contract the schema may not change, so roll back for that, and cut over again.";
 
     /** The most entries of the old store's outbox that travel together. More go by a deposit. */
     private static final int TIED_ENTRIES = 2_000;
@@ -106,9 +101,11 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
                 ranges(),
                 withLoads(template())
                         .with("openLoads", template().render("shard/way_back#open_loads"))
-                        .with("wasUnwatched", template().render("move/move_loads#was_unwatched"))
+                        .with("wasUnwatched", withLoads(template()).render("move/move_loads#was_unwatched"))
                         .render("move/move_loads#functions"),
                 StagingCopyCode.functions(template(), blueprint.keys().names(), move),
+                new DeployCode(blueprint, move)
+                        .functions(template().with("unitBytes", UNIT_BYTES).with("unitRecords", UNIT_RECORDS)),
                 template().with("hasRecordApi", !blueprint.isOfAGroup()).render("move/move_warming#functions"));
     }
 
@@ -116,7 +113,8 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
     public static SqlTemplate withLoads(SqlTemplate names) {
         SqlTemplate marks = UntriggeredWrites.withSides(names);
         return marks.with("uncarried", marks.render("move/move_loads#uncarried"))
-                .with("hasEvidence", marks.render("move/move_loads#has_evidence"));
+                .with("hasEvidence", marks.render("move/move_loads#has_evidence"))
+                .with("wasServing", marks.render("move/move_loads#was_serving"));
     }
 
     /** Adds that query of move_riders.sql. */
@@ -141,8 +139,17 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
                 .with("movesWhole", WholeDatabase.isHeldBy(blueprint.old().layout()))
                 .with("isGroup", blueprint.isOfAGroup())
                 .with(
-                        "landLone",
-                        blueprint.isOfAGroup() ? "false" : template().fill("${code}.land_lone(_link, _parcel)"))
+                        "landShort",
+                        template()
+                                .fill(
+                                        blueprint.isOfAGroup()
+                                                ? "${code}.land_images(_link, ARRAY[_parcel])"
+                                                : "CASE WHEN _parcel.units IS NULL THEN ${code}.land_lone(_link, _parcel) END"))
+                .with(
+                        "storeShort",
+                        blueprint.isOfAGroup() && !move.isOld()
+                                ? template().fill("${code}.store_images(_link, ARRAY[_parcel])")
+                                : "false")
                 .with("tablesOfKeys", records.tablesOfKeys())
                 .with("keepsTables", blueprint.old().adopted())
                 .with("mapsTables", move.layout().record() != null)
@@ -165,7 +172,8 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
                 + "\n" + template.render("move/move_hushing#functions")
                 + "\n" + withMovesBeside(template).render("move/move_riders#functions")
                 + "\n" + CommitCode.functions(template, blueprint, move.ownLinks())
-                + "\n" + template.with("everyRow", records.everyRow()).render("move/move_partitions#functions");
+                + "\n" + template.with("everyRow", records.everyRow()).render("move/move_partitions#functions")
+                + (blueprint.isOfAGroup() ? "\n" + new ImageCode(blueprint, move).functions(template) : "");
     }
 
     private String ownParcels(LayoutCode layouts) {
@@ -216,6 +224,7 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
                         "fieldsAsText", Sql.list(blueprint.old().fields(), field -> field.quoted() + " text"))
                 .render("move/move_unread#functions");
         return unread + "\n" + plain.functions() + "\n" + template.render("move/move_ranges#functions") + "\n"
+                + PreloadCode.functions(template, keys, move, plain.applies()) + "\n"
                 + template.render("move/move_tombstones#functions")
                 + "\n" + template.render("move/move_journal#functions")
                 + "\n" + template.render("move/move_lookout#functions")

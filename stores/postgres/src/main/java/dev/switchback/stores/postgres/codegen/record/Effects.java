@@ -26,8 +26,13 @@ public record Effects(Blueprint blueprint) {
                 + new References(blueprint).functions();
     }
 
+    /** Asked before a write, since it also queues the event by which they fire in order. */
     public String deferredTriggers() {
         return blueprint.template().with("isPlain", isPlain()).render("codegen/record/effects#deferred_triggers");
+    }
+
+    public String deferredTriggersAfter() {
+        return blueprint.template().with("isPlain", isPlain()).render("codegen/record/effects#deferred_triggers_after");
     }
 
     /** A condition that the planner turns into a constant. */

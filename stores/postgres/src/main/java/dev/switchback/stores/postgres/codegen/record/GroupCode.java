@@ -37,6 +37,7 @@ public final class GroupCode implements RecordCode {
             String source,
             String aliases,
             String rowType,
+            String image,
             String fields,
             String key,
             String indexed,
@@ -93,6 +94,7 @@ public final class GroupCode implements RecordCode {
                 newcomers(),
                 "",
                 newcomers(),
+                "ROW(t.*)::" + newcomers(),
                 "ROW(t.*)::text COLLATE \"C\"",
                 "jsonb_build_array(t.id)",
                 "t.id",
@@ -116,6 +118,7 @@ public final class GroupCode implements RecordCode {
                 blueprint.pins().table(table),
                 blueprint.pins().aliases(table),
                 rowType(table),
+                "ROW(%s)::%s".formatted(Sql.list(table.stored(), this::held), rowType(table)),
                 "ROW(%s)::text COLLATE \"C\"".formatted(Sql.list(table.stored(), this::held)),
                 key.value(),
                 key.indexed(),
@@ -203,6 +206,12 @@ public final class GroupCode implements RecordCode {
                         Sql.textArray(blueprint.tables().stream()
                                 .filter(table -> table.sharesKeys()
                                         && table.table().uniqueColumns().isEmpty())
+                                .map(MappedTable::name)
+                                .toList()))
+                .with(
+                        "keyless",
+                        Sql.textArray(blueprint.tables().stream()
+                                .filter(MappedTable::sharesKeys)
                                 .map(MappedTable::name)
                                 .toList()))
                 .with("keysOfBoth", template.render(WRITES + "keys_of_both"))

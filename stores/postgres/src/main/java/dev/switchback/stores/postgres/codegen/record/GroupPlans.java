@@ -46,14 +46,16 @@ public final class GroupPlans {
     }
 
     String triggerFunctions(SqlTemplate template) {
-        return Sql.lines(
-                List.copyOf(functions.entrySet()),
-                each -> template.with("function", each.getValue())
-                        .with("hasMoreTables", blueprint.tables().size() > MOST_TABLES_KEPT)
-                        .with("key", each.getKey().key())
-                        .with("keyColumns", each.getKey().keyColumns())
-                        .with("places", each.getKey().places())
-                        .render(FILE + "trigger"));
+        return Sql.lines(List.copyOf(functions.entrySet()), each -> {
+            SqlTemplate shaped = template.with("function", each.getValue())
+                    .with("hasMoreTables", blueprint.tables().size() > MOST_TABLES_KEPT)
+                    .with("key", each.getKey().key())
+                    .with("keyColumns", each.getKey().keyColumns())
+                    .with("places", each.getKey().places());
+            return shaped.with("oldKeys", shaped.render(FILE + "old_keys"))
+                    .with("newRows", shaped.render(FILE + "new_rows"))
+                    .render(FILE + "trigger");
+        });
     }
 
     String reading(SqlTemplate template) {
@@ -65,17 +67,19 @@ public final class GroupPlans {
                         .with("plansKept", blueprint.keys().names().setting("plans_kept"))
                         .with("mostKept", MOST_TABLES_KEPT)
                         .render(FILE + "functions")
-                + writtenOut(template, "row_at(k ${code}.key, _branch integer) RETURNS text STABLE", "reading");
+                + writtenOut(template, "row_at(k ${code}.key, _branch integer) RETURNS text STABLE", FILE + "reading");
     }
 
     String storing(SqlTemplate template) {
-        return writtenOut(template, "store_rows(${code}.record[], text, _branch integer) RETURNS void", "storing");
+        return writtenOut(
+                template, "store_rows(${code}.record[], text, _branch integer) RETURNS void", FILE + "storing");
     }
 
-    private String writtenOut(SqlTemplate template, String signature, String statement) {
+    /** A function with a branch for each table. The section gives the branch's text for the member {@code m}. */
+    public String writtenOut(SqlTemplate template, String signature, String section) {
         return "\n"
                 + template.with("signature", Sql.literal(template.fill(signature + " LANGUAGE plpgsql")))
-                        .with("statement", blueprint.move() == null ? "NULL::text" : template.render(FILE + statement))
+                        .with("statement", blueprint.move() == null ? "NULL::text" : template.render(section))
                         .render(FILE + "written_out");
     }
 

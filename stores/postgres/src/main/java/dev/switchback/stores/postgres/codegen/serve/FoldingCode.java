@@ -49,6 +49,11 @@ record FoldingCode(Blueprint blueprint, LayoutCode layouts) {
                 .toList();
         return template.with("tables", Sql.each(", ", tables.size(), i -> describe(i, tables.get(i))))
                 .with("roots", MappedTable.asOids(roots))
+                .with("lockedRoot", MappedTable.asOids(List.of(old.root())))
+                .with(
+                        "heldRows",
+                        Sql.list(tables, table -> layouts.scopeOf(table).fill("OUT _held${n} ${rowType}[]")))
+                .with("fetchHeld", Sql.lines(tables, table -> scopeOf(table).render(TEMPLATES + "fetch_held")))
                 .with(
                         "columnCount",
                         placeOfRules(tables.getLast())
@@ -126,6 +131,7 @@ record FoldingCode(Blueprint blueprint, LayoutCode layouts) {
     }
 
     private SqlTemplate withColumns(MappedTable table) {
+        String typed = Sql.list(columns(table), column -> typed(column) + " AS " + column.quoted());
         return layouts.scopeOf(table)
                 .with("first", placeOfRules(table))
                 .with("last", placeOfRules(table) + columns(table).size() - 1)
@@ -134,7 +140,9 @@ record FoldingCode(Blueprint blueprint, LayoutCode layouts) {
                 .with("identity", Sql.columns("", table.identity()))
                 .with("wanted", layouts.rowsOf(table, "_record"))
                 .with("held", layouts.heldForKey(table))
-                .with("typed", Sql.list(columns(table), column -> typed(column) + " AS " + column.quoted()))
+                .with("heldNames", Sql.columns("h.", table.storedNames()))
+                .with("typed", typed)
+                .with("typedAsText", Sql.literal(typed))
                 .with("valuesPass", eachColumn(table, " AND ", this::passes))
                 .with(
                         "indexedBytes",

@@ -40,7 +40,11 @@ public record OneRecordCode(Blueprint blueprint, RecordForm form) {
                                 blueprint.old().adopted()
                                         ? "${code}.store_old_one(k, _given)"
                                         : "${code}.store_requests(ARRAY[k], ARRAY[_given])"))
-                .with("fireDeferred", shared.render(TEMPLATES + "fire_deferred"))
+                .with("isSplit", splitting)
+                .with(
+                        "fireDeferred",
+                        shared.with("deferredTriggersAfter", new Effects(blueprint).deferredTriggersAfter())
+                                .render(TEMPLATES + "fire_deferred"))
                 .with("marker", ReplyLimit.MARKER)
                 .with("decide", shared.render(TEMPLATES + "decide"));
         return pins.functions() + "\n"

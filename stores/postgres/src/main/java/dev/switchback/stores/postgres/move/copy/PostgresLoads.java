@@ -11,6 +11,8 @@ import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Fills in move_loads.sql. */
@@ -18,9 +20,19 @@ public record PostgresLoads(DatasetShard datasetShard, int link) implements Load
 
     @Override
     public void requireNoneOpen() {
-        try (Session session = datasetShard.server().brief()) {
+        inTurn(datasetShard.server()::brief, session -> {
             OpenLoads.requireNone(session, datasetShard.names());
-        }
+            return true;
+        });
+    }
+
+    /** At a rollback all of a server's links ask at once, and each further session would have to plan these first. */
+    private <T> T inTurn(Supplier<Session> sessions, Function<Session, T> question) {
+        return datasetShard.server().routineSteps().inTurn(() -> {
+            try (Session session = sessions.get()) {
+                return question.apply(session);
+            }
+        });
     }
 
     @Override
@@ -30,11 +42,11 @@ public record PostgresLoads(DatasetShard datasetShard, int link) implements Load
 
     @Override
     public void noteSeen() {
-        try (Session session = datasetShard.server().background()) {
-            if (areWatched(session)) {
-                session.texts(template().render("move/move_loads#note_seen"), link);
-            }
-        }
+        inTurn(
+                datasetShard.server()::background,
+                session -> areWatched(session)
+                        ? session.texts(template().render("move/move_loads#note_seen"), link)
+                        : List.of());
     }
 
     @Override
@@ -43,19 +55,25 @@ public record PostgresLoads(DatasetShard datasetShard, int link) implements Load
     }
 
     private Optional<Uncarried> first(String query, Object... parameters) {
-        try (Session session = datasetShard.server().background()) {
-            return areWatched(session)
-                    ? session.records(query, Uncarried.class, parameters).stream()
-                            .findAny()
-                    : Optional.empty();
-        }
+        return inTurn(
+                datasetShard.server()::background,
+                session -> areWatched(session)
+                        ? session.records(query, Uncarried.class, parameters).stream()
+                                .findAny()
+                        : Optional.empty());
     }
 
     /** The tables that may hold the only copy of a load. */
     public static List<String> onlyHere(Session session, Names names) {
-        return areWatched(session, names)
-                ? session.texts(MoveCode.withLoads(names.template()).render("move/move_loads#only_here"))
-                : List.of();
+        String query = areWatched(session, names) ? "only_here" : "all_if_it_was_serving";
+        return session.texts(MoveCode.withLoads(names.template()).render("move/move_loads#" + query));
+    }
+
+    /** For a new store that is about to be closed, and may still have the functions of a release that watched for no load. */
+    public void noteServing() {
+        try (Session session = datasetShard.server().brief()) {
+            session.execute(template().render("move/move_loads#note_serving"));
+        }
     }
 
     /** The same for an old store at contract. */

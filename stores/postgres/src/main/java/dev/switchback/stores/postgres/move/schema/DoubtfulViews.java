@@ -47,12 +47,15 @@ final class DoubtfulViews implements MaterializedViews.Doubtful {
         DoubtfulViews held = new DoubtfulViews(views);
         try (Session asking = views.datasetShard().server().brief()) {
             Iterator<String> doubtful = asking.texts(views.query("doubtful")).iterator();
-            while (doubtful.hasNext()) {
-                held.holdInOneSession(doubtful, asking);
+            try {
+                while (doubtful.hasNext()) {
+                    held.holdInOneSession(doubtful, asking);
+                }
+            } catch (StoreException e) {
+                held.detached.complete(false);
+                held.leaveQueues(asking);
+                throw e;
             }
-        } catch (StoreException e) {
-            held.detached.complete(false);
-            throw e;
         }
         return held;
     }
@@ -62,13 +65,17 @@ final class DoubtfulViews implements MaterializedViews.Doubtful {
         try (Session asking = views.datasetShard().server().brief()) {
             detached.complete(asking.isTrue(views.query("is_detached")));
             if (!detached.join()) {
-                places.forEach(place -> asking.texts(views.query("leave_queue"), place.pid(), place.view()));
+                leaveQueues(asking);
             }
             return last.exceptionally(_ -> false).join()
                     && asking.texts(views.query("doubtful")).isEmpty();
         } finally {
             detached.complete(false);
         }
+    }
+
+    private void leaveQueues(Session asking) {
+        places.forEach(place -> asking.texts(views.query("leave_queue"), place.pid(), place.view()));
     }
 
     private void holdInOneSession(Iterator<String> doubtful, Session asking) {

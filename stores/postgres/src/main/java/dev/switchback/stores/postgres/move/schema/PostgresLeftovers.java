@@ -29,6 +29,7 @@ import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Sql;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 
 /**
@@ -44,7 +45,9 @@ public record PostgresLeftovers(DatasetShard datasetShard, Predicate<Moving> isM
     public void remove(LockAttempt attempt) {
         datasetShard.installed().filter(Installed::moving).ifPresent(installed -> {
             rollBackOrphans();
-            remove(installed, attempt);
+            if (isOvertakenInRemoving(installed, attempt)) {
+                remove(attempt);
+            }
         });
     }
 
@@ -65,12 +68,18 @@ public record PostgresLeftovers(DatasetShard datasetShard, Predicate<Moving> isM
         }
     }
 
-    private void remove(Installed installed, LockAttempt attempt) {
+    /** Says whether it did nothing because another step came between, such as the end of a deploy. */
+    private boolean isOvertakenInRemoving(Installed installed, LockAttempt attempt) {
+        AtomicBoolean isOvertaken = new AtomicBoolean();
         Names names = datasetShard.names();
         WithdrawnTables withdrawn = new WithdrawnTables(datasetShard);
         List<String> renamed = withdrawn.names();
         datasetShard.step(renamed.isEmpty() ? installed.tables() : renamed, LockMode.EVERYONE, session -> {
-            if (Moving.read(session, names).filter(isMeant).isEmpty() || !datasetShard.beginFrom(installed, session)) {
+            if (Moving.read(session, names).filter(isMeant).isEmpty()) {
+                return;
+            }
+            if (!datasetShard.beginFrom(installed, session)) {
+                isOvertaken.set(true);
                 return;
             }
             Moving moving = Moving.read(session, names).filter(isMeant).orElse(null);
@@ -87,6 +96,7 @@ public record PostgresLeftovers(DatasetShard datasetShard, Predicate<Moving> isM
                         + clearing);
             }
         });
+        return isOvertaken.get();
     }
 
     private String clearOld(Session session, Installed installed, Moving moving, KeptRows salvage) {

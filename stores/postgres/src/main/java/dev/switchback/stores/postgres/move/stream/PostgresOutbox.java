@@ -39,6 +39,7 @@ public final class PostgresOutbox implements Outbox {
     private final int link;
     private final SqlTemplate template;
     private final String take;
+    private final String takeAfter;
     private final String land;
     private final String clear;
     private final String landOwn;
@@ -49,7 +50,9 @@ public final class PostgresOutbox implements Outbox {
         this.datasetShard = datasetShard;
         this.link = link;
         this.template = datasetShard.names().template();
-        take = template.with("columns", Parcels.columnsIfThereIsRoom("''")).render("move/move_outbox#take");
+        SqlTemplate taking = template.with("columns", Parcels.columnsIfThereIsRoom("''"));
+        take = taking.with("arguments", "?::text[]").render("move/move_outbox#take");
+        takeAfter = taking.with("arguments", "'{}', ?").render("move/move_outbox#take");
         land = template.with("parcel", template.fill(Parcels.ARGUMENT)).render("move/move_landing#land");
         clear = template.fill("SELECT ${code}.clear(?, ?, " + Parcels.TEXT + ", ?, ?)");
         landOwn = template.fill("${code}.land_own(?, ?, ?, ?, ?, ?, ?)");
@@ -60,14 +63,19 @@ public final class PostgresOutbox implements Outbox {
     @Override
     public Taken take(Collection<List<String>> first) {
         int limit = first.isEmpty() ? RECORDS_AT_ONCE : RECORDS_BESIDE_WAITERS;
+        return take(take, List.copyOf(first), link, limit, Parcels.parts(first));
+    }
+
+    @Override
+    public Taken takeAfter(String cursor) {
+        return take(takeAfter, List.of(), link, RECORDS_AT_ONCE, cursor);
+    }
+
+    private Taken take(String query, List<List<String>> first, Object... values) {
         return ByteBudget.read(
                 allowed -> {
                     try (Session session = datasetShard.server().courier()) {
-                        return session.queryWithin(
-                                        allowed,
-                                        take,
-                                        row -> taken(row, List.copyOf(first)),
-                                        Parcels.parameters(link, limit, Parcels.parts(first)))
+                        return session.queryWithin(allowed, query, row -> taken(row, first), Parcels.parameters(values))
                                 .getFirst();
                     }
                 },
@@ -76,19 +84,24 @@ public final class PostgresOutbox implements Outbox {
 
     private static Taken taken(ResultSet row, List<List<String>> first) throws SQLException {
         List<String> held = Parcels.texts(row, 7);
+        List<String> deposited = Parcels.texts(row, 10);
         return new Taken(
                 new Epoch(row.getLong(1)),
                 row.getBoolean(2),
                 row.getBoolean(3),
                 Parcels.epochs(row, 4),
                 row.getBoolean(5),
-                Parcels.read(row, 9),
+                Parcels.read(row, 11),
                 Objects.requireNonNullElse(row.getObject(6, Integer.class), Taken.ALL),
                 held != null,
                 held == null
                         ? Set.of()
                         : held.stream().map(Integer::parseInt).map(first::get).collect(Collectors.toSet()),
-                row.getBoolean(8));
+                row.getBoolean(8),
+                row.getString(9),
+                deposited == null
+                        ? List.of()
+                        : deposited.stream().map(Long::valueOf).toList());
     }
 
     @Override

@@ -30,7 +30,7 @@ public final class PostgresSeals implements Seals {
     private final int link;
     private final SqlTemplate template;
     private final String look;
-    private final String lookAtMany;
+    private final String lookAtEach;
     private final String fences;
     private final SharedCall<Integer, InFlight> looks;
     private final DirectListeners listeners;
@@ -40,11 +40,14 @@ public final class PostgresSeals implements Seals {
         this.datasetShard = datasetShard;
         this.link = link;
         template = CommitCode.addTo(datasetShard.names().template(), datasetShard.names());
-        look = template.with("links", "unnest(?::integer[])").render("move/move_slots#look");
-        lookAtMany = template.with("links", template.fill("${code}.with_unfinished(?::integer[])"))
+        lookAtEach = template.with("unended", template.fill("unnest(?::integer[]) link, ${code}.unfinished(link)"))
+                .render("move/move_slots#look");
+        look = template.with("unended", template.fill("${code}.with_unfinished(?::integer[])"))
                 .render("move/move_slots#look");
         listeners = new DirectListeners(datasetShard.server(), template);
-        fences = template.with("listenersDue", listeners.dueSql()).render("move/move_slots#fences");
+        fences = template.with("listenersDue", listeners.dueSql())
+                .with("hasGivenUp", template.render("move/move_fences#has_given_up"))
+                .render("move/move_slots#fences");
     }
 
     @Override
@@ -91,9 +94,7 @@ public final class PostgresSeals implements Seals {
         Function<String, List<Map.Entry<Integer, Unfinished>>> ask =
                 query -> session.query(query, row -> Map.entry(row.getInt("link"), unfinished(row)), (Object) links);
         List<Map.Entry<Integer, Unfinished>> found = Errors.unlessUndefined(
-                links.length > 1,
-                () -> ask.apply(lookAtMany),
-                () -> Errors.unlessUndefined(true, () -> ask.apply(look), List::of));
+                true, () -> ask.apply(look), () -> Errors.unlessUndefined(true, () -> ask.apply(lookAtEach), List::of));
         return found.stream()
                 .collect(Collectors.groupingBy(
                         Map.Entry::getKey, Collectors.mapping(Map.Entry::getValue, Collectors.toList())));

@@ -31,6 +31,7 @@ public final class Sealing implements CommitMode {
     private static final Duration TO_LEAVE = Duration.ofMillis(500);
 
     private final Committer committer;
+    private final int link;
     private final boolean sharesServer;
     private final String keepLocks;
     private final String begin;
@@ -42,17 +43,19 @@ public final class Sealing implements CommitMode {
     public Sealing(Names names, int link, boolean sharesServer, Committer committer) {
         this.sharesServer = sharesServer;
         this.committer = committer;
-        SqlTemplate template = CommitCode.addTo(names.template(), names).with("link", link);
+        SqlTemplate template = CommitCode.addTo(names.template(), names);
+        // As a parameter, so that a server's links share their prepared statements.
+        this.link = link;
         begin = template.render("move/move_seal#begin_held");
         seal = template.render("move/move_seal#seal_held");
         unseal = template.fill("SELECT ${code}.unseal(); ROLLBACK");
         keepLocks = template.fill("SELECT ${code}.keep_locks()");
-        noOrphan = template.fill("SELECT ${code}.require_no_orphan(${link})");
+        noOrphan = template.fill("SELECT ${code}.require_no_orphan(?)");
     }
 
     @Override
     public <T> T answering(Session session, Supplier<T> call) {
-        session.require(noOrphan);
+        session.require(noOrphan, link);
         // Nothing is sealed under an earlier release's functions, or once the move's have gone.
         return Errors.unlessUndefined(true, call, call);
     }
@@ -61,7 +64,7 @@ public final class Sealing implements CommitMode {
     public <T> T of(Session session, Supplier<T> query) {
         List<Transaction> sealed = new ArrayList<>(1);
         session.enclose(new Session.Envelope(
-                begin, seal, row -> row.getObject("xid") != null && sealed.add(read(session, row))));
+                begin, List.of(link), seal, row -> row.getObject("xid") != null && sealed.add(read(session, row))));
         T answer = Errors.unlessUndefined(true, query, () -> {
             throw StoreException.notReady("the new store has yet to be given this release's functions");
         });

@@ -67,7 +67,7 @@ EXCEPTION WHEN OTHERS THEN
   END IF;
 END $switchback$;
 
--- A session learns only as it enters whether its lone reads must wait for standbys. The turn itself need not, and they may be away.
+-- A session learns as it enters whether an error or a large result must wait for standbys. The turn itself need not, and they may be away.
 -- Only the first digit changes, so a standby that comes and goes leaves the schemas as they were.
 CREATE FUNCTION ${code}.follow_standbys() RETURNS void LANGUAGE plpgsql SET lock_timeout = '200ms' AS $switchback$
 DECLARE
@@ -107,8 +107,10 @@ BEGIN
     RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: this server is a standby';
   END IF;
   admission := ${code}.standing_for_port() || jsonb_build_object(
-    'gate', _gate || '.gate', 'has_neighbours', EXISTS (SELECT FROM ${sql}.neighbours()), 'keeps_new_tables', ${isOldOfGroup},
+    'gate', _gate || '.gate', 'has_neighbours', EXISTS (SELECT FROM ${sql}.neighbours()), 'keeps_new_tables', ${isOldOfGroup}, 'names_rows', ${isOldOfGroup},
     'type_numbers', (SELECT md5(string_agg(digest, '' ORDER BY place, origin)) FROM ${state}.type_numbers WHERE home = tableoid),
+    'awaits_standbys', current_setting('synchronous_standby_names') <> '' AND current_setting('synchronous_commit') NOT IN ('off', 'local'),
+    'commit_check', to_regtype(${sqlName} || '.commit_check')::oid::bigint,
     'checks_every_commit', ${isOldOfGroup} OR current_setting('synchronous_standby_names') <> ''
                            OR current_setting('default_transaction_isolation') NOT LIKE 'read%committed');
   -- Names go as hex, since the session may have any encoding.
@@ -143,6 +145,24 @@ ${packAhead}
     PERFORM set_config('client_min_messages', 'warning', true) WHERE current_setting('client_min_messages') = 'error';
   END IF;
   RETURN _writer;
+END $switchback$;
+
+-- A lone read is spared that call while its session knows of no standby. Its COMMIT then has a parameter of this domain, which the
+-- server checks after the read. So the first standby counts at once, with no statement more.
+CREATE OR REPLACE FUNCTION ${sql}.meet_standbys() RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $switchback$
+BEGIN
+  PERFORM ${sql}.before_commit();
+  IF current_setting('synchronous_commit') NOT IN ('off', 'local') THEN
+    RAISE INFO SQLSTATE 'SB009' USING MESSAGE = 'switchback: the server has synchronous standbys';
+  END IF;
+  RETURN true;
+END $switchback$;
+
+DO $switchback$ BEGIN
+  IF to_regtype(${sqlName} || '.commit_check') IS NULL THEN
+    CREATE DOMAIN ${sql}.commit_check AS boolean
+    CHECK (CASE current_setting('synchronous_standby_names') WHEN '' THEN true ELSE ${sql}.meet_standbys() END);
+  END IF;
 END $switchback$;
 
 -- For a procedure that commits by itself, and so past that function. The second takes what the first gave. Each is a transaction of its own.
@@ -213,7 +233,7 @@ BEGIN
   END LOOP;
   RETURN _read;
 END $switchback$;
-GRANT EXECUTE ON FUNCTION ${sql}.enter, ${sql}.before_commit, ${sql}.before_commits, ${sql}.after_commits, ${sql}.unsettled, ${sql}.neighbours,
+GRANT EXECUTE ON FUNCTION ${sql}.enter, ${sql}.before_commit, ${sql}.meet_standbys, ${sql}.before_commits, ${sql}.after_commits, ${sql}.unsettled, ${sql}.neighbours,
   ${sql}.require_admitted_if_read, ${sql}.copies_read TO PUBLIC;
 
 -- Has the port settle the ticket after the commit. No setting of the client's hides an INFO.
@@ -271,8 +291,10 @@ BEGIN
   RETURN (
     SELECT jsonb_build_object('layout', (SELECT layout FROM ${state}.state), 'old', ${isOld}, 'gaps', _gaps,
                               'latch', ${sqlName} || '.' || _latch, 'pass_digest', _pass_digest, 'gives_alibis', true, 'notes_notifying', true,
+                              'takes_deploys', to_regproc(${codeName} || '.begin_deploy') IS NOT NULL,
                               'fires_in_turns', CASE WHEN ${isOld} THEN false ELSE ${code}.may_fire_in_turns() END, 'links', jsonb_agg(l))
-    FROM (SELECT link, bool_and(authority) AS open, bool_and(alone) AS alone, array_agg(epoch ORDER BY bucket) AS epochs
+    FROM (SELECT link, bool_and(authority) AND NOT EXISTS (TABLE ${move}.offered_deploy) AS open,
+                 bool_and(alone) AS alone, array_agg(epoch ORDER BY bucket) AS epochs
           FROM ${code}.readable_fences GROUP BY link) l);
 END $switchback$;
 

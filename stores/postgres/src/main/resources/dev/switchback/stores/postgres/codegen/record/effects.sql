@@ -76,8 +76,7 @@ CREATE FUNCTION ${code}.fire_deferred(_triggers text) RETURNS void LANGUAGE plpg
 DECLARE
   _ignored text := ${asTheUser};
 BEGIN
-  _ignored := ${code}.fire_now(_triggers);
-  EXECUTE format('SET CONSTRAINTS %s DEFERRED', _triggers);
+  _ignored := ${code}.fire_in_rounds(_triggers);
   _ignored := ${asPinned};
 END $switchback$;
 
@@ -166,4 +165,8 @@ END $switchback$;
 (${code}.is_plain() AND (true OR EXISTS (${scans})))
 
 -- name: deferred_triggers
-CASE WHEN NOT ${isPlain} THEN ${code}.deferred_triggers() END
+CASE WHEN NOT ${isPlain} THEN ${code}.head_deferred_triggers() END
+
+-- name: deferred_triggers_after
+-- _deferred is what the first asking found: '' for none, or null if there was no asking.
+CASE WHEN ${isPlain} THEN NULL WHEN _deferred IS DISTINCT FROM '' OR ${code}.defers_when_planned() THEN ${code}.deferred_triggers() END

@@ -4,7 +4,7 @@
 -- name: members
 -- The texts after the name are SQL over the row t, the key k, and the stored row r. RowKey.java explains the key.
 CREATE TYPE ${code}.member AS (
-  name text, width integer, source text, aliases text, row_type text, fields text,
+  name text, width integer, source text, aliases text, row_type text, image text, fields text,
   key text, indexed text, sought text, matches text, hashed boolean, shared boolean,
   columns text, given text, assignments text,
   -- For a table with no key: each is equal for two forms of one row. The last holds only if an UPDATE wrote them.
@@ -218,6 +218,17 @@ BEGIN
       PERFORM ${code}.require_seen(_name, FOUND);
     END IF;
   END LOOP;
+END $switchback$;
+
+CREATE FUNCTION ${code}.have_roots(_keys ${code}.key[]) RETURNS boolean[] LANGUAGE plpgsql STABLE AS $switchback$
+DECLARE
+  _have boolean[] := array_fill(false, ARRAY[coalesce(cardinality(_keys), 0)]);
+  _place integer;
+BEGIN
+  FOR _place IN SELECT place FROM ${code}.rows_at(_keys, true) LOOP
+    _have[_place] := true;
+  END LOOP;
+  RETURN _have;
 END $switchback$;
 
 CREATE FUNCTION ${code}.lock_roots(_keys ${code}.key[]) RETURNS void LANGUAGE plpgsql AS $switchback$

@@ -60,28 +60,27 @@ BEGIN
      OR ${code}.keys_being_put() IS NOT NULL THEN
     RETURN false;
   END IF;
-  PERFORM ${code}.admit_writer(${code}.enter_slices(true, ARRAY(SELECT DISTINCT ${sliceOfK} FROM (SELECT _name, unnest(_new)) k(k1, k2))));
-  INSERT INTO ${code}.inserted (name, keys) VALUES (_name, _new);
+  INSERT INTO ${code}.inserted (name, keys) SELECT _name, _new WHERE ${code}.enter_group() IS NOT NULL;
   RETURN true;
 END $switchback$;
 
 CREATE FUNCTION ${code}.capture_inserted() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER ${pinned} SET enable_seqscan = off AS $switchback$
 DECLARE
-  _keys ${code}.key[];
+  _name text;
+  _keys jsonb[];
 BEGIN
   -- Each row has an event, and no event may pass over the index entries of all the rows that an earlier one took.
-  IF NOT EXISTS (SELECT FROM ${code}.inserted WHERE ctid = NEW.ctid) THEN
-    RETURN NULL;
-  END IF;
-  FOR _keys IN
-    WITH taken AS (DELETE FROM ${code}.inserted WHERE xid = NEW.xid AND at >= NEW.at RETURNING name, keys)
-    SELECT array_agg(key ORDER BY n) FROM (
-      SELECT ROW(name, k2)::${code}.key AS key, row_number() OVER (ORDER BY name COLLATE "C", k2) AS n
-      FROM taken, unnest(keys) k2 GROUP BY name, k2) numbered
-    GROUP BY n / ${batchSize} ORDER BY n / ${batchSize}
+  FOR _name, _keys IN
+    WITH taken AS (DELETE FROM ${code}.inserted WHERE xid = NEW.xid AND at >= NEW.at AND EXISTS (SELECT FROM ${code}.inserted WHERE ctid = NEW.ctid)
+                   RETURNING name COLLATE "C", keys)
+    SELECT name, array_agg(k2 ORDER BY n) FROM (
+      SELECT name, k2, row_number() OVER (ORDER BY name, k2) AS n FROM taken, unnest(keys) k2 GROUP BY name, k2) numbered
+    GROUP BY name, n / ${batchSize} ORDER BY name, n / ${batchSize}
   LOOP
-    PERFORM ${code}.capture(_keys);
+    IF NOT ${code}.capture_images(_name, _keys, true, false, false) THEN
+      PERFORM ${code}.capture(ARRAY(SELECT ROW(_name, unnest(_keys))::${code}.key));
+    END IF;
   END LOOP;
   RETURN NULL;
 END $switchback$;

@@ -63,12 +63,12 @@ BEGIN
     EXECUTE ${code}.capturing(TG_ARGV[0], TG_RELID, TG_OP, TG_LEVEL);
     RETURN NULL;
   END IF;
-  IF TG_OP <> 'INSERT' THEN
-    _old := ARRAY(SELECT ${key} FROM (SELECT ${keyColumns} FROM old_rows r(${places}) LIMIT ${few} + 1) t);
-  END IF;
-  IF TG_OP <> 'DELETE' THEN
-    SELECT array_agg(${key}), max(t." size") INTO _new, _size
-    FROM (SELECT ${keyColumns}, pg_column_size(r.*) AS " size" FROM new_rows r(${places}) LIMIT ${few} + 1) t;
+  IF TG_OP = 'UPDATE' THEN
+    SELECT array_agg(${key}), max(t." size"), ${oldKeys} INTO _new, _size, _old FROM ${newRows};
+  ELSIF TG_OP = 'INSERT' THEN
+    SELECT array_agg(${key}), max(t." size") INTO _new, _size FROM ${newRows};
+  ELSE
+    _old := ${oldKeys};
   END IF;
   IF cardinality(coalesce(_old, _new)) > ${few} THEN
     EXECUTE ${code}.capturing(TG_ARGV[0], TG_RELID, TG_OP, TG_LEVEL);
@@ -78,3 +78,9 @@ BEGIN
   END IF;
   RETURN NULL;
 END $switchback$;
+
+-- name: old_keys
+ARRAY(SELECT ${key} FROM (SELECT ${keyColumns} FROM old_rows r(${places}) LIMIT ${few} + 1) t)
+
+-- name: new_rows
+(SELECT ${keyColumns}, pg_column_size(r.*) AS " size" FROM new_rows r(${places}) LIMIT ${few} + 1) t

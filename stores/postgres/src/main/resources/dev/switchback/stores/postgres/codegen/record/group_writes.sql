@@ -51,7 +51,8 @@ EXCEPTION WHEN syntax_error_or_access_rule_violation THEN
 -- name: outside_a_move
 -- Nothing reads a group's versions but a move. So a write is noted only on a restarted server, whose disk may be from
 -- before one. This is the triggers' condition. It runs under the writer's search path.
-CREATE FUNCTION ${code}.notes_writes() RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER AS $switchback$
+-- IMMUTABLE has it asked once for a statement, and not for each row.
+CREATE FUNCTION ${code}.notes_writes() RETURNS boolean LANGUAGE plpgsql IMMUTABLE SECURITY DEFINER AS $switchback$
 DECLARE
   _known boolean := ${code}.note_writer();
 BEGIN
@@ -74,17 +75,26 @@ END $switchback$;
 ARRAY(SELECT ROW(_name, k2)::${code}.key FROM (SELECT DISTINCT unnest(_old || _new) ORDER BY 1) k(k2))
 
 -- name: in_a_move
+CREATE FUNCTION ${code}.each_once(_keys jsonb[]) RETURNS jsonb[] LANGUAGE plpgsql IMMUTABLE AS $switchback$
+BEGIN
+  RETURN ARRAY(SELECT DISTINCT unnest(_keys) ORDER BY 1);
+END $switchback$;
+
 CREATE FUNCTION ${code}.captured(_name text, _old jsonb[], _new jsonb[], _size integer, _level text) RETURNS void
 LANGUAGE plpgsql AS $switchback$
 DECLARE
-  _keys ${code}.key[] := ARRAY[ROW(_name, coalesce(_old[1], _new[1]))::${code}.key];
-  _later boolean;
+  _keys ${code}.key[];
+  _later boolean := CASE WHEN _old IS NULL AND _name = ANY (${unruled}) THEN ${code}.captures_later(_name, _new) END IS TRUE;
   _ignored text;
 BEGIN
-  IF cardinality(coalesce(_old, _new)) > 1 OR _old <> _new THEN
-    _keys := ${keysOfBoth};
+  -- The rows of a TRUNCATE are still there.
+  IF (CASE WHEN _size > ${ownBytes} OR _level = 'TABLE' THEN false WHEN _later THEN true
+           ELSE ${code}.capture_images(
+             _name, CASE WHEN cardinality(coalesce(_old, _new)) > 1 OR _old <> _new THEN ${code}.each_once(_old || _new) ELSE coalesce(_old, _new) END,
+             _name = ANY (${keyless}), coalesce(_old <> _new, _level = 'ROW'), _level = 'STATEMENT' AND pg_trigger_depth() = 1) END) THEN
+    RETURN;
   END IF;
-  _later := CASE WHEN _old IS NULL AND _name = ANY (${unruled}) THEN ${code}.captures_later(_name, _new) END IS TRUE;
+  _keys := ${keysOfBoth};
   _ignored := CASE WHEN NOT _later THEN ${code}.capture(_keys) END;
   IF ${isOld} THEN
     -- The size is as stored, and compression makes a value at most 255 times smaller.
@@ -169,14 +179,16 @@ BEGIN
 END $switchback$;
 
 -- Foreign keys are checked at a statement's end, so in one statement the changes need no order, and may form cycles.
-CREATE FUNCTION ${code}.store_together(_changes ${code}.change[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+-- _records is the format of a change's records, given its place, its kind and its table.
+CREATE FUNCTION ${code}.store_together(_changes ${code}.change[], _records text DEFAULT 'unnest(($1[%s]).records)') RETURNS void
+LANGUAGE plpgsql AS $switchback$
 DECLARE
   _statement text := (
     SELECT CASE WHEN count(*) = 1 THEN min(sql)
                 ELSE 'WITH ' || string_agg(format('p%s AS (%s RETURNING 1)', n, sql), ', ' ORDER BY n) || ' SELECT ARRAY['
                      || string_agg(format('(SELECT count(*) FROM p%s)', n), ', ' ORDER BY n) || ']' END
     FROM unnest(_changes) WITH ORDINALITY c(kind, name, records, n),
-      ${code}.storing(${code}.member(name), kind, format('unnest(($1[%s]).records)', n)) sql);
+      ${code}.storing(${code}.member(name), kind, format(_records, n, kind, name)) sql);
   _outer text;
   _ignored text;
 BEGIN

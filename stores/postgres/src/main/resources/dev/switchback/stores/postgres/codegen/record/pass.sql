@@ -70,7 +70,7 @@ UPDATE ${ranges} SET verified_to = NULL, verified = false, verified_records = 0 
       _last ${code}.key :=
         ${lastKey};
     BEGIN
-      IF _open.id IS NOT NULL AND _last.k1 IS NOT NULL
+      IF _open.copied AND _last.k1 IS NOT NULL
          AND (_open.after IS NULL OR _last > (${code}.keys_of(_open.after))[1]) THEN
         UPDATE ${ranges} SET upto = ${code}.parts_of(_last) WHERE ${own} AND id = _open.id;
         INSERT INTO ${ranges} (${ownerColumn}id, after, copied)

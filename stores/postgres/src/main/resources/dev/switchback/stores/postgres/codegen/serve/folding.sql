@@ -6,7 +6,8 @@
 -- For each column of the tables, the sum of what holds for it:
 --   1  it is NOT NULL;
 --   2  it is in an index that refuses only a long value;
---   4  it is under another rule, which a state meets if it leaves the stored rows, and this column of them, as they are.
+--   4  a foreign key refers to it, which a state meets if it leaves this column as it is, and removes only rows that nothing refers to;
+--   8  it is under another rule, which a state meets if it leaves this column as it is, and adds no row.
 -- Null if a table has other columns than these functions know, a write that our role may not make, a check that a stored row may
 -- fail, or is published.
 CREATE FUNCTION ${code}.folding_rules_now() RETURNS smallint[] LANGUAGE plpgsql AS $switchback$
@@ -28,12 +29,12 @@ BEGIN
     guards(id, numbers) AS (
       SELECT indrelid, numbers FROM indexes WHERE NOT is_plain
       UNION ALL SELECT conrelid, coalesce(conkey, '{0}') FROM checks
-      UNION ALL SELECT conrelid, conkey FROM keys
-      UNION ALL SELECT confrelid, confkey FROM keys)
+      UNION ALL SELECT conrelid, conkey FROM keys)
     SELECT array_agg((
              attnotnull::integer
              + 2 * EXISTS (SELECT FROM indexes WHERE indrelid = attrelid AND attnum = ANY (numbers))::integer
-             + 4 * EXISTS (SELECT FROM guards g WHERE g.id = attrelid AND (attnum = ANY (numbers) OR 0 = ANY (numbers)))::integer)::smallint
+             + 4 * EXISTS (SELECT FROM keys WHERE confrelid = attrelid AND attnum = ANY (confkey))::integer
+             + 8 * EXISTS (SELECT FROM guards g WHERE g.id = attrelid AND (attnum = ANY (numbers) OR 0 = ANY (numbers)))::integer)::smallint
            ORDER BY own.n, attnum)
     FROM own JOIN pg_attribute ON attrelid = own.id AND attnum > 0 AND NOT attisdropped
     WHERE (SELECT bool_and(columns = ARRAY(
@@ -64,22 +65,56 @@ BEGIN
   RETURN coalesce(CASE WHEN ${isPlain} THEN ${code}.folding_rules_when_planned() END, '{}');
 END $switchback$;
 
--- Whether the record's states must fit a migration's new tables too. Null if its rows hold more than it shows, which writes keep.
-CREATE FUNCTION ${code}.must_fit_when_folded(k ${code}.key) RETURNS boolean LANGUAGE plpgsql AS $switchback$
+-- What a record's states are checked against, read once for all of them. must_fit: whether they must fit a migration's new tables too.
+-- It is null if the record's rows hold more than it shows, which writes keep. The others are the stored rows of tables that have rules.
+CREATE FUNCTION ${code}.folding_basis(k ${code}.key, _rules smallint[], OUT must_fit boolean, ${heldRows}) LANGUAGE plpgsql AS $switchback$
 #variable_conflict use_column
 DECLARE
   _record ${code}.record;
 BEGIN
+  IF _rules = '{}' THEN
+    RETURN;
+  END IF;
 ${requireNoMore}
-  RETURN ${misfitsAreRefused};
+  must_fit := ${misfitsAreRefused};
+${fetchHeld}
 END $switchback$;
 
-CREATE FUNCTION ${code}.would_store(k ${code}.key, _record ${code}.record, _rules smallint[], _must_fit boolean)
+-- Whether a row may refer to one of these rows of the table, by a key that does not only tie it to its record. Only the root row
+-- has been locked against new ones.
+CREATE FUNCTION ${code}.may_be_referred(_table regclass, _typed text, _rows anyarray) RETURNS boolean LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _key record;
+  _is_referred boolean;
+BEGIN
+  FOR _key IN
+    WITH own(n, id, columns, identity) AS (VALUES ${tables})
+    SELECT conrelid::regclass AS child, (
+             SELECT string_agg(format('p.%I OPERATOR(%s.%s) c.%I', parents, oprnamespace::regnamespace, oprname, childs), ' AND ')
+             FROM unnest(${code}.column_names(confrelid, confkey), conpfeqop, ${code}.column_names(conrelid, conkey)) pair(parents, equals, childs)
+             JOIN pg_operator o ON o.oid = equals) AS refers
+    FROM pg_constraint k
+    WHERE k.oid = ANY (ARRAY(SELECT tgconstraint FROM pg_trigger WHERE tgrelid = _table)) AND contype = 'f' AND confrelid = _table
+      AND NOT (conrelid IN (SELECT id FROM own) AND confrelid = ANY (${roots}))
+  LOOP
+    IF _table <> ALL (${lockedRoot}) OR row_security_active(_key.child) THEN
+      RETURN true;
+    END IF;
+    EXECUTE format('SELECT EXISTS (SELECT FROM (SELECT %s FROM unnest($1) t) p, LATERAL (SELECT FROM %s c WHERE %s LIMIT 1) c)', _typed, _key.child, _key.refers)
+    INTO _is_referred USING _rows;
+    IF _is_referred THEN
+      RETURN true;
+    END IF;
+  END LOOP;
+  RETURN false;
+END $switchback$;
+
+CREATE FUNCTION ${code}.would_store(k ${code}.key, _record ${code}.record, _rules smallint[], _basis record)
 RETURNS boolean LANGUAGE plpgsql AS $switchback$
 #variable_conflict use_column
 BEGIN
 ${inOldLayout}
-  IF _must_fit THEN
+  IF _basis.must_fit THEN
 ${inNewLayout}
   END IF;
   RETURN true;
@@ -91,15 +126,21 @@ END $switchback$;
   BEGIN
     _record := ${loadOld};
     IF ${holdsMore} THEN
-      RETURN NULL;
+      RETURN;
     END IF;
   EXCEPTION WHEN ${dataErrors} THEN
-    RETURN NULL;
+    RETURN;
   END;
+
+-- name: fetch_held
+  IF 4 <= ANY (_rules[${first}:${last}]) THEN
+    _held${n} := ARRAY(SELECT ROW(${names})::${rowType} FROM (${held}) t);
+  END IF;
 
 -- name: in_layout
 ${guards}
-  -- The layout's own query reads the rows that the tables would hold, which here have the tables' names.
+  -- The layout's own query reads the rows that the tables would hold, which here have the tables' names. It can reach
+  -- the stored ones in no other way, since a plan whose query reads a view, or a table through a function, is refused.
   IF _record.${firstKeyField} IS NOT NULL AND (
     WITH ${rows}
     SELECT ${rowsPass} AND record_image_eq(${readBack}, _record)) IS NOT TRUE THEN
@@ -119,11 +160,19 @@ ${guards}
 
 -- name: guard
   IF 4 <= ANY (_rules[${first}:${last}]) THEN
-    IF EXISTS (SELECT FROM (SELECT *, true AS _present FROM (${wanted}) t) w
-               FULL JOIN (SELECT *, true AS _present FROM (${held}) t) h USING (${identity})
-               WHERE w._present IS NULL OR h._present IS NULL OR ${guardedDiffer}) THEN
-      RETURN false;
-    END IF;
+    DECLARE
+      _meets_a_rule boolean;
+      _gone ${rowType}[];
+    BEGIN
+      SELECT bool_or(CASE WHEN h._present IS NULL THEN 8 <= ANY (_rules[${first}:${last}]) ELSE w._present AND (${guardedDiffer}) END),
+             array_agg(ROW(${heldNames})::${rowType}) FILTER (WHERE w._present IS NULL)
+      INTO _meets_a_rule, _gone
+      FROM (SELECT *, true AS _present FROM (${wanted}) t) w
+      FULL JOIN (SELECT *, true AS _present FROM unnest(_basis._held${n}) t) h USING (${identity});
+      IF _meets_a_rule OR _gone IS NOT NULL AND ${code}.may_be_referred(${tableName}, ${typedAsText}, _gone) THEN
+        RETURN false;
+      END IF;
+    END;
   END IF;
 
 -- name: rows
@@ -139,11 +188,17 @@ ${matches} AND ${valuesPass} AND ${indexedBytes} < 2000
 
 -- name: pass_over
         -- Of tick.sql. The write before this one has left its state in _given.
-        IF _must_fit IS NULL THEN
+        IF NOT _has_basis THEN
           _rules := coalesce(_rules, ${code}.folding_rules());
-          _must_fit := CASE WHEN _rules <> '{}' THEN ${code}.must_fit_when_folded(k) END;
+          _basis := ${code}.folding_basis(k, _rules);
+          _has_basis := true;
         END IF;
-        _waits := _must_fit IS NULL OR NOT ${code}.would_store(k, _given, _rules, _must_fit);
+        -- As the delete would, so that no row comes to refer to it. In would_store's subtransaction it would make a multixact.
+        IF NOT _present AND NOT _is_locked THEN
+          PERFORM FROM ${root} t WHERE ${rootMatches} FOR UPDATE;
+          _is_locked := true;
+        END IF;
+        _waits := _basis.must_fit IS NULL OR NOT ${code}.would_store(k, _given, _rules, _basis);
 
 -- name: rules_have_changed
 (CASE WHEN _rules <> '{}' THEN _rules <> ${code}.folding_rules() ELSE false END)

@@ -62,6 +62,7 @@ DECLARE
   _bypassed boolean;
   _bypass text;
   _commands cid;
+  _deferred text;
   _found record;
 BEGIN
   SELECT f.epoch, f.mark, ${writesOneRow}, ${wasBypassed}
@@ -99,7 +100,10 @@ ${updateRow}
   ON CONFLICT (${keyNames}) DO UPDATE SET epoch = _fence, counter = greatest(v.counter + 1, excluded.counter), mirrored = ${mirror}
 ${keepSpelling}
   WHERE _answer.counter IS NULL OR greatest(v.counter, ${floor}) = _answer.counter
-  RETURNING epoch, counter, cmin INTO _answer.epoch, _answer.counter, _commands;
+  RETURNING epoch, counter, cmin,
+    -- A quiet row's insert or update sets no trigger off, but its mirror may.
+    CASE WHEN ${isSplit} OR (_stored OR _quiet AND _answer.outcome = 'CREATED') IS NOT TRUE THEN concat(${deferredTriggers}) END
+  INTO _answer.epoch, _answer.counter, _commands, _deferred;
   IF NOT FOUND THEN
     RAISE serialization_failure USING MESSAGE = 'another writer came first';
   END IF;
@@ -183,7 +187,7 @@ EXISTS (SELECT FROM ${move}.outbox t WHERE t.link = ${linkOfK} AND ${versionMatc
   _ignored := ${code}.mirror_one(k, _after);
 
 -- name: fire_deferred
-PERFORM ${code}.fire_deferred(names) FROM (SELECT ${deferredTriggers} AS names OFFSET 0) found WHERE names IS NOT NULL;
+PERFORM ${code}.fire_deferred(names) FROM (SELECT ${deferredTriggersAfter} AS names OFFSET 0) found WHERE names IS NOT NULL;
 
 -- name: vet_before
   IF _bypassed THEN

@@ -43,7 +43,9 @@ DECLARE
   _epoch bigint;
   _counter bigint;
   _is_unstored boolean;
-  _must_fit boolean;
+  _basis record;
+  _has_basis boolean;
+  _is_locked boolean;
   _waits boolean;
   _kind text;
   _if_match text[];
@@ -122,7 +124,8 @@ ${giveResult}
         _epoch := _found.epoch;
         _counter := _found.counter;
         _is_unstored := false;
-        _must_fit := NULL;
+        _has_basis := false;
+        _is_locked := false;
         _waits := false;
       ELSIF _waits THEN
         _later := _later || _found.n;

@@ -1,0 +1,35 @@
+package dev.switchback.router.sql.transaction;
+
+import dev.switchback.pgwire.Diagnostic;
+import dev.switchback.pgwire.SqlState;
+import dev.switchback.router.sql.Entry;
+import dev.switchback.router.sql.wire.Answer;
+import dev.switchback.router.sql.wire.PortErrors;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Leave for the next statement to run in no block, where it commits before the port can check or seal it. After cutover only upkeep may.
+ *
+ * @param entry it holds for this one alone, whose gate has just been passed
+ * @param before of a procedure: what {@link Entry.AroundProcedure#before} gave, if the store has that
+ */
+record Blockless(Entry entry, boolean isProcedure, @Nullable Answer before) {
+    static final Diagnostic REFUSAL = PortErrors.of(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "from cutover until contract a statement that commits by itself cannot run, since a rollback would lose"
+                    + " what it does; run it after switchback rollback or contract");
+
+    /** The server names the command in every language, and puts nothing of the client's in this message. */
+    private static final Pattern UPKEEP = Pattern.compile("VACUUM|REINDEX|CLUSTER|DISCARD");
+
+    /** The server has refused the client's own statement for being in a block, which it does before any of that has run. */
+    static boolean isAskedFor(Diagnostic error) {
+        return error.routine().equals("PreventInTransactionBlock")
+                && error.context().isEmpty();
+    }
+
+    static boolean isUpkeep(Diagnostic error) {
+        return UPKEEP.matcher(error.message()).find();
+    }
+}
