@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record CodeVersion(int format, int amendment, boolean rulesOwed, boolean valuesOwed) {
     /** The version of the generated functions. Raise it in each release that changes them, and agents replace the older ones. */
-    public static final int FORMAT = 7;
+    public static final int FORMAT = 8;
 
     public static final CodeVersion FRESH = new CodeVersion(FORMAT, 0, false, false);
 

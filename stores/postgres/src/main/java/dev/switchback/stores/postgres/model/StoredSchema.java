@@ -18,7 +18,7 @@ public record StoredSchema(String name, String formatTable, List<List<String>> u
     public static final int FIRST_FORMAT = 1;
 
     /** The one step that locks tables which traffic uses. It does nothing the second time. */
-    private static final String MOVE_COLUMNS = "move_4_columns";
+    private static final String MOVE_COLUMNS = "move_5_columns";
 
     private static final List<String> TO_SHARD_2 = List.of(
             // One step a line, in the order in which they run.
@@ -54,14 +54,18 @@ public record StoredSchema(String name, String formatTable, List<List<String>> u
 
     private static final List<String> TO_MOVE_4 = List.of(
             // One step a line, in the order in which they run.
-            MOVE_COLUMNS, "move_4_listeners", "move_4_drawing", "move_4_slots", "move_4_preload", "move_4_deploys");
+            "move_4_listeners", "move_4_drawing", "move_4_slots");
+
+    private static final List<String> TO_MOVE_5 = List.of(
+            // One step a line, in the order in which they run.
+            MOVE_COLUMNS, "move_5_preload", "move_5_deploys");
 
     public static StoredSchema ofShard(Names names) {
         return new StoredSchema(names.state(), "state", List.of(TO_SHARD_2, TO_SHARD_3, TO_SHARD_4));
     }
 
     public static StoredSchema ofMove(Names names) {
-        return new StoredSchema(names.move(), "move", List.of(TO_MOVE_2, TO_MOVE_3, TO_MOVE_4));
+        return new StoredSchema(names.move(), "move", List.of(TO_MOVE_2, TO_MOVE_3, TO_MOVE_4, TO_MOVE_5));
     }
 
     public static boolean moveLacksColumns(Session session, Names names) {
