@@ -54,7 +54,7 @@ install_debian() {
 install_conda() {
   command -v micromamba >/dev/null || return 1
   say "installing $2 from conda-forge into $CACHE/$1"
-  quietly micromamba create -y -p "$CACHE/$1" -c conda-forge "${@:2}"
+  quietly micromamba create -y -p "$CACHE/$1" -c conda-forge "$2"
 }
 
 # provide TOOL MESSAGE: find_TOOL, with install_TOOL if that fails. Another script may install it while we wait.
@@ -121,8 +121,6 @@ need_pgbouncer() { provide pgbouncer "PgBouncer was not found; install it, and p
 
 find_psycopg() { /usr/bin/python3 -c 'import psycopg' 2>/dev/null || [[ -x $CACHE/psycopg/bin/python3 ]]; }
 install_psycopg() { install_debian python3-psycopg || install_conda psycopg psycopg; }
-find_django() { /usr/bin/python3 -c 'import django, psycopg2' 2>/dev/null || [[ -x $CACHE/django/bin/python3 ]]; }
-install_django() { { install_debian python3-django && install_debian python3-psycopg2; } || install_conda django django psycopg2; }
 find_node() (PATH=$PATH:$CACHE/node/bin && command -v node >/dev/null && command -v npm >/dev/null)
 install_node() { install_conda node nodejs || install_debian npm; }
 find_node_postgres() { [[ -r $CACHE/node-postgres/node_modules/pg/package.json ]]; }
@@ -133,7 +131,6 @@ install_node_postgres() (
 )
 need_drivers() {
   provide psycopg "psycopg 3 was not found; install it for /usr/bin/python3"
-  provide django "Django was not found; install it and psycopg2 for /usr/bin/python3"
   provide node "Node.js was not found; install it, and put node and npm on the PATH"
   provide node_postgres "node-postgres could not be installed with npm"
 }

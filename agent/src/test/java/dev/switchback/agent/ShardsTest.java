@@ -148,7 +148,6 @@ public class ShardsTest {
     private static StoreDriver driver(Map<String, Function<Object[], Object>> answers) {
         Map<String, Function<Object[], Object>> all = new HashMap<>(answers);
         all.put("slowStepsWhile", _ -> true);
-        all.put("openDeploys", _ -> Optional.empty());
         return fake(StoreDriver.class, all);
     }
 

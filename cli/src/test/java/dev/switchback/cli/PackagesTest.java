@@ -16,7 +16,7 @@ class PackagesTest {
     @CsvSource({
         "dev.switchback.stores.postgres, sql jdbc catalog model codegen.blueprint codegen.record codegen.mirror"
                 + " codegen.capture codegen.drift codegen.serve codegen.move codegen shard move.stream"
-                + " move.copy move.schema move.recovery move index plan deploy",
+                + " move.copy move.schema move.recovery move index plan",
         "dev.switchback.core, state query gates decision cluster migration rules status",
         "dev.switchback.controller, raft decide observe api",
         "dev.switchback.agent, throttle pass worker traffic move.stream move.copy move.schema move.recovery move index"

@@ -154,7 +154,6 @@ final class Network {
     StoreDriver driverOf(String agent) {
         return Calls.intercept(StoreDriver.class, (method, arguments) -> switch (method.getName()) {
             case "watch" -> List.of();
-            case "openDeploys" -> Optional.empty();
             case "slowStepsWhile" -> null;
             case "mayConnectTo" -> true;
             default -> open(agent, method, arguments);

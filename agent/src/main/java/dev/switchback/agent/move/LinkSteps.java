@@ -8,7 +8,6 @@ import dev.switchback.agent.move.recovery.Reconciler;
 import dev.switchback.agent.move.schema.UncarriedRows;
 import dev.switchback.agent.move.schema.ViewRefreshes;
 import dev.switchback.agent.move.stream.Changeover;
-import dev.switchback.agent.move.stream.Deployer;
 import dev.switchback.agent.move.stream.End;
 import dev.switchback.agent.move.stream.LinkMarks;
 import dev.switchback.agent.move.stream.LinkSequences;
@@ -94,7 +93,6 @@ final class LinkSteps {
     }
 
     private void runWithBothStores(MigrationOrders.Stage stage) throws InterruptedException {
-        ends.deployer().ifPresent(Deployer::level);
         // The new store first, so that one which cannot be reached leaves the old store as it is.
         Standing ofNew = next.fences().read().orElseGet(this::installBoth);
         Standing ofOld = old.installed(dataset, attempt);

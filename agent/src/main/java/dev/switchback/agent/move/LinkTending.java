@@ -6,7 +6,6 @@ import dev.switchback.agent.move.LinkDuties.Duty;
 import dev.switchback.agent.move.recovery.LinkSweep;
 import dev.switchback.agent.move.schema.ViewRefreshes;
 import dev.switchback.agent.move.stream.ChorePace;
-import dev.switchback.agent.move.stream.Deployer;
 import dev.switchback.agent.move.stream.LinkMarks;
 import dev.switchback.agent.move.stream.LinkSequences;
 import dev.switchback.agent.move.stream.Lookout;
@@ -70,7 +69,6 @@ final class LinkTending {
         ChorePace pace = ChorePace.of(orders);
         untilNextTurn = pace.betweenGlances();
         if (duties.contains(Duty.RESOLVE)) {
-            ends.deployer().ifPresent(Deployer::check);
             ends.resolver().keepRunning();
         } else {
             ends.commit().forgetTrouble();

@@ -1,7 +1,6 @@
 package dev.switchback.agent.move;
 
 import dev.switchback.agent.move.recovery.LinkVitals;
-import dev.switchback.agent.move.stream.Deployer;
 import dev.switchback.agent.move.stream.StorePair;
 import dev.switchback.protocol.Blocker;
 import java.util.Optional;
@@ -12,23 +11,15 @@ record LinkTroubles(StorePair ends, LinkVitals vitals, IntFunction<String> oldSh
 
     Optional<Blocker> first(boolean suspended) {
         Optional<Blocker> ofNew = vitals.loss().map(why -> mirrorUnavailable(why, suspended));
-        return ends.deployer()
-                .flatMap(Deployer::trouble)
-                .map(LinkTroubles::deployMissed)
-                .or(() -> ends.commit().trouble().map(LinkTroubles::oldStoreRefuses))
+        return ends.commit()
+                .trouble()
+                .map(LinkTroubles::oldStoreRefuses)
                 .or(() -> ends.resolver().trouble().map(LinkTroubles::commitInDoubt))
                 .or(() -> ofNew)
                 .or(() -> ends.resolver().heldUpBy().stream()
                         .mapToObj(oldShardOfLink)
                         .findAny()
                         .map(LinkTroubles::heldUp));
-    }
-
-    private static Blocker deployMissed(String why) {
-        return Blocker.of(
-                "deploy_missed",
-                why,
-                "give that store a later disk, or an empty one; to go on without the new store, run rollback --detach");
     }
 
     private static Blocker commitInDoubt(String why) {

@@ -1,6 +1,5 @@
 package dev.switchback.agent.move;
 
-import dev.switchback.agent.move.stream.Deployer;
 import dev.switchback.agent.move.stream.End;
 import dev.switchback.agent.move.stream.LinkMarks;
 import dev.switchback.agent.move.stream.StorePair;
@@ -82,7 +81,6 @@ public record LoneLink(String name, StorePair ends, Mirror mirror) implements Sh
         List<Epoch> everySlice = Collections.nCopies(own.routes().size(), epoch);
         Fences fences = next().fences();
         dropCommitsInDoubt(epoch, boot);
-        ends.deployer().ifPresent(Deployer::level);
         LockAttempt locks = attempt.insisting();
         Standing closed = fences.beginReadmit(epoch, boot, locks);
         LinkSteps.requireAt(closed, everySlice);

@@ -45,8 +45,7 @@ public record LoneTraffic(StorePair ends, Serving served) implements Serving {
     public CompletableFuture<DataReply> answer(PortRequest request) {
         return switch (request.question()) {
             case PortRequest.Land _ -> decided(new Verdict.No(Verdict.Cause.UNAVAILABLE, "40001", why()));
-            case PortRequest.Decide _, PortRequest.Deploy _, PortRequest.BuildIndex _ ->
-                decided(new Verdict.Unknown(why()));
+            case PortRequest.Decide _ -> decided(new Verdict.Unknown(why()));
             case PortRequest.Routes _, PortRequest.Vouch _ -> routes();
             default -> served.answer(request);
         };

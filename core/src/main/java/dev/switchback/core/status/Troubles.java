@@ -21,12 +21,8 @@ import java.util.stream.Stream;
 
 /** The routers, agents, shards and indexes that are unwell, whether or not a migration is waiting for them. */
 public final class Troubles {
-    private static final Set<String> OUTAGES = Set.of(
-            "store_unreachable",
-            "store_refuses_writes",
-            "old_store_refuses",
-            "deploy_missed",
-            Blocker.MIRROR_UNAVAILABLE);
+    private static final Set<String> OUTAGES =
+            Set.of("store_unreachable", "store_refuses_writes", "old_store_refuses", Blocker.MIRROR_UNAVAILABLE);
 
     private Troubles() {}
 

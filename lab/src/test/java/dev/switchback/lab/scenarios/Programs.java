@@ -32,15 +32,7 @@ final class Programs {
 
     /** A Python that comes first on the PATH may not see Debian's packages. */
     static String pythonWithPsycopg() {
-        return pythonWith("psycopg");
-    }
-
-    static String pythonWithDjango() {
-        return pythonWith("django");
-    }
-
-    private static String pythonWith(String module) {
-        Path own = Path.of("../.cache/" + module + "/bin/python3");
+        Path own = Path.of("../.cache/psycopg/bin/python3");
         return Files.isExecutable(own) ? own.toString() : "/usr/bin/python3";
     }
 

@@ -56,8 +56,7 @@ class TwinIT extends PortScenario {
         replaced = dice.choose("«owner¦ticket»");
         String alter = dice.choose("ALTER TABLE " + replaced + " ALTER score TYPE «bigint¦numeric»");
         String schema = kind == Kind.DATASET ? Schemas.ofRecords(dice) : Schemas.whole(dice);
-        PlainDatabase twin = createPlainDatabase();
-        DirectShards plain = twin.shards();
+        DirectShards plain = createPlainDatabase();
         plain.execute(schema);
         store(Side.OLD).execute(schema);
         operator.run("adopt", cluster.file("dataset.yaml", dataset()), "--wait");
@@ -88,11 +87,10 @@ class TwinIT extends PortScenario {
         if (isKept && kind == Kind.SWAP) {
             plain.execute(alter);
         }
-        assertThat(twin.schemaOf(store(serving())))
+        assertThat(schemaOf(store(serving())))
                 .as(() -> twins.told("the schema"))
-                .isEqualTo(twin.schemaOf(plain));
-        twin.close();
-        dropClerk();
+                .isEqualTo(schemaOf(plain));
+        dropPlainDatabase();
     }
 
     private String dataset() {
@@ -166,7 +164,7 @@ class TwinIT extends PortScenario {
             boolean missesTheFence = error.startsWith("40001") && error.contains("fences WHERE slice");
             return hasTwoLayouts
                     && switch (kind) {
-                        case GROUP -> truncates && hasOneSnapshot;
+                        case GROUP -> (defines && isCutOver) || (truncates && hasOneSnapshot);
                         case DATASET -> defines && isCutOver;
                         case SWAP ->
                             (truncates && statement.contains(replaced))
@@ -204,18 +202,33 @@ class TwinIT extends PortScenario {
                 .collect(Collectors.joining(" UNION ALL "));
     }
 
-    private PlainDatabase createPlainDatabase() {
+    private List<String> schemaOf(DirectShards database) {
+        String dump = Cluster.output(List.of(
+                cluster.programs() + "/pg_dump",
+                "--schema-only",
+                database.urls().getFirst()));
+        return dump.lines()
+                .filter(line -> !line.isBlank() && !line.matches("(--|\\\\(un)?restrict ).*"))
+                .toList();
+    }
+
+    private DirectShards createPlainDatabase() {
         String owner = textsIn(Side.OLD, "SELECT current_user").getFirst();
         for (Side side : Side.values()) {
             cluster.asSuperuser(side.store).execute("CREATE ROLE " + Schemas.CLERK + " ROLE " + owner);
         }
-        PlainDatabase plain = PlainDatabase.beside(cluster);
-        Stream.of(plain.shards(), store(Side.OLD), store(Side.NEW))
+        cluster.asSuperuser(Side.OLD.store).execute("CREATE DATABASE plain OWNER " + owner);
+        DirectShards plain =
+                new DirectShards(List.of(store(Side.OLD).urls().getFirst().replaceFirst("/[^/]*$", "/plain")));
+        // As in a cluster that has been emptied.
+        plain.execute("DROP SCHEMA public; CREATE SCHEMA public");
+        Stream.of(plain, store(Side.OLD), store(Side.NEW))
                 .forEach(database -> database.execute("GRANT USAGE ON SCHEMA public TO " + Schemas.CLERK));
         return plain;
     }
 
-    private void dropClerk() {
+    private void dropPlainDatabase() {
+        cluster.asSuperuser(Side.OLD.store).execute("DROP DATABASE plain WITH (FORCE)");
         for (Side side : Side.values()) {
             store(side).execute("DROP OWNED BY " + Schemas.CLERK);
             cluster.asSuperuser(side.store).execute("DROP ROLE " + Schemas.CLERK);

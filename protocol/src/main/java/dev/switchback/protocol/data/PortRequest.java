@@ -4,7 +4,6 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.switchback.protocol.Epoch;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a router's SQL port asks of a link's agent. Routers never pass it on from a client. The reply is a {@link DataReply}, whose
@@ -22,8 +21,6 @@ public record PortRequest(String dataset, int link, List<Epoch> epochs, Question
         @JsonSubTypes.Type(value = Vouch.class, name = "vouch"),
         @JsonSubTypes.Type(value = Land.class, name = "land"),
         @JsonSubTypes.Type(value = Decide.class, name = "decide"),
-        @JsonSubTypes.Type(value = Deploy.class, name = "deploy"),
-        @JsonSubTypes.Type(value = BuildIndex.class, name = "build_index"),
         @JsonSubTypes.Type(value = Outlast.class, name = "outlast")
     })
     public sealed interface Question {}
@@ -42,16 +39,6 @@ public record PortRequest(String dataset, int link, List<Epoch> epochs, Question
 
     /** Safe to repeat. The reply is {@link DataReply.Decided}. */
     public record Decide(Seal seal) implements Question {}
-
-    /**
-     * Safe to repeat. The reply is {@link DataReply.Decided}, or {@link DataReply.Served} while it is under way.
-     *
-     * @param script null to ask only what has become of it
-     */
-    public record Deploy(String id, @Nullable String script) implements Question {}
-
-    /** In both stores, ahead of a deploy. It is repeated and answered in the same way. */
-    public record BuildIndex(String id, String plan) implements Question {}
 
     /** Waits until all that is sealed now has ended. The reply is {@link DataReply.Served}. */
     public record Outlast() implements Question {}

@@ -4,7 +4,6 @@ import dev.switchback.protocol.data.PortRequest;
 import dev.switchback.protocol.data.SettleRequest;
 import dev.switchback.protocol.routing.DatabaseName;
 import dev.switchback.protocol.routing.TypeNumbering;
-import dev.switchback.router.sql.Deploys;
 import dev.switchback.router.sql.Destination;
 import dev.switchback.router.sql.Entry;
 import dev.switchback.router.sql.Neighbourhood;
@@ -226,13 +225,6 @@ final class RoutedEntry implements Entry {
         return mayNotify && admission.notesNotifying()
                 ? new StoreCalls(dataset).sealNotifying(admission.gaps())
                 : sealSql;
-    }
-
-    @Override
-    public @Nullable Deploys deploys() {
-        return admission.takesDeploys() && mode() == Mode.NEW
-                ? new RoutedDeploys(shared.cluster(), dataset, mirrored.getFirst(), admission.gaps())
-                : null;
     }
 
     @Override

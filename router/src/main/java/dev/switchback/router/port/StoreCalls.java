@@ -89,18 +89,6 @@ record StoreCalls(String dataset) {
         return "SELECT " + function("await_standbys()");
     }
 
-    String beforeDefinition(long gaps) {
-        return "SELECT " + function("before_definition(" + gaps + ", " + SEARCH_PATH + ", $1, $2)");
-    }
-
-    String afterDefinition() {
-        return "SELECT " + function("after_definition($1)");
-    }
-
-    String sealDeploy() {
-        return "SELECT * FROM " + function("seal_deploy($1)");
-    }
-
     String planIndex() {
         return "SELECT * FROM " + function("plan_index(" + SEARCH_PATH + ", $1, $2)");
     }

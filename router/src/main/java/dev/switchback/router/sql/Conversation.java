@@ -15,7 +15,6 @@ import dev.switchback.router.sql.numbers.TypeNumbers;
 import dev.switchback.router.sql.text.Statement;
 import dev.switchback.router.sql.text.Statement.Kind;
 import dev.switchback.router.sql.transaction.CommitSearch;
-import dev.switchback.router.sql.transaction.Deploy;
 import dev.switchback.router.sql.transaction.EarlyRows;
 import dev.switchback.router.sql.transaction.OtherCopies;
 import dev.switchback.router.sql.transaction.SessionParts;
@@ -342,19 +341,12 @@ final class Conversation implements Transactions.Host {
             });
         } else if (transactions.awaitsDefaultModes(server, entry)) {
             inbox.giveBack(message);
-        } else if (!isCutAtDefinitions(message, statement, entry)) {
+        } else {
             Transaction transaction = transactions.openFor(statement, message.isOnlyPiece(), server, entry);
-            Deploy deploy = transactions.deployFor(statement, transaction);
             if (waitsAtGate(message)
                     || waitsForStatement(message, statement, transaction)
-                    || waitsToBePlaced(message, statement, transaction)
-                    || (deploy != null && waitsToBeAnnounced(message, deploy))) {
+                    || waitsToBePlaced(message, statement, transaction)) {
                 inbox.giveBack(message);
-                return;
-            }
-            if (runs && deploy != null && deploy.runsInstead()) {
-                accept(message, false);
-                transaction.work.noteBound();
                 return;
             }
             accept(message, true);
@@ -364,27 +356,10 @@ final class Conversation implements Transactions.Host {
             keepText(message, statement, transaction);
             transaction.namedRows.note(message, prepared);
             prepared.forward(message, statement, transaction);
-            if (runs && deploy != null) {
-                deploy.follow();
-            }
             if (runs) {
                 sent(message, statement, transaction);
             }
         }
-    }
-
-    private boolean isCutAtDefinitions(Message message, Statement statement, Entry entry) {
-        return statement.defines()
-                && message.piece() != null
-                && entry.deploys() != null
-                && inbox.cutsAtDefinitions(message);
-    }
-
-    private boolean waitsToBeAnnounced(Message message, Deploy deploy) {
-        boolean isBind = message.type() == Frontend.BIND;
-        CharSequence text = isBind || message.type() == Frontend.QUERY ? prepared.textOf(message) : null;
-        return text != null
-                && deploy.awaits(message, text, (isBind || message.isOnlyPiece()) && transactions.hasOnlyPrepared());
     }
 
     private boolean waitsToBePlaced(Message message, Statement statement, Transaction transaction) {

@@ -161,11 +161,6 @@ public interface Entry {
     /** That statement's one parameter. It is a secret, and a client can read the text of its session's statements. */
     String sealPass();
 
-    /** Null unless it is a new store whose schema may change. */
-    default @Nullable Deploys deploys() {
-        return null;
-    }
-
     /** Null if the transaction has nothing to land, and may simply commit. */
     @Nullable
     Sealed sealed(List<byte @Nullable []> row);

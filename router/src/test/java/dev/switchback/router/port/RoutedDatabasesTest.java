@@ -335,7 +335,6 @@ class RoutedDatabasesTest {
                 false,
                 false,
                 false,
-                false,
                 Map.of(),
                 null,
                 0,

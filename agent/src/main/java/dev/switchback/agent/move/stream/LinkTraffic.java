@@ -104,7 +104,6 @@ public final class LinkTraffic implements Serving {
         return switch (request.question()) {
             case PortRequest.Routes _ -> {
                 resolveOrphans();
-                ends.deployer().ifPresent(Deployer::check);
                 yield apart(routes);
             }
             case PortRequest.Pass _ -> apart(() -> new DataReply.Pass(commit.pass()));
@@ -114,8 +113,6 @@ public final class LinkTraffic implements Serving {
                                 ? CompletableFuture.completedFuture(new DataReply.Served(List.of()))
                                 : apart(routes));
             case PortRequest.Decide(var seal) -> apart(() -> new DataReply.Decided(commit.decide(seal)));
-            case PortRequest.Deploy deploy -> ends.deployer().orElseThrow().answer(deploy);
-            case PortRequest.BuildIndex index -> ends.deployer().orElseThrow().answer(index);
             case PortRequest.Outlast _ -> apart(ofOld::outlastHolders);
             // Not apart, whose 503 would have it sent again.
             case PortRequest.Land(var sealed) ->
@@ -126,7 +123,6 @@ public final class LinkTraffic implements Serving {
 
     @Override
     public void obey(DatasetOrders orders) {
-        ends.deployer().ifPresent(deployer -> deployer.obey(orders));
         ShardOrders own = orders.shards().get(ends.link());
         if (own.suspension()) {
             String boot = ShardFacts.oldBootOf(Objects.requireNonNull(own.boot()));

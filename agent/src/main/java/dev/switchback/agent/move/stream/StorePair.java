@@ -17,7 +17,6 @@ import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -28,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param courier carries the old store's writes to the new one
  * @param commit takes the new store's writes to the old one
- * @param deployer present only where the schema may change after cutover
  * @param ofLink opens another link of the move, for its caller to retire
  */
 public record StorePair(
@@ -40,8 +38,7 @@ public record StorePair(
         Resolver resolver,
         Distance distance,
         Changeover changeover,
-        IntFunction<StorePair> ofLink,
-        Optional<Deployer> deployer) {
+        IntFunction<StorePair> ofLink) {
 
     public static final String BETWEEN_AMENDMENTS = "one of the stores has yet to take in an amendment";
 
@@ -86,10 +83,7 @@ public record StorePair(
                 resolver,
                 distance,
                 new Changeover(),
-                other -> open(driver, orders, other, threads),
-                driver.openDeploys(orders, true)
-                        .map(ofOld -> new Deployer(
-                                ofOld, driver.openDeploys(orders, false).orElseThrow(), orders)));
+                other -> open(driver, orders, other, threads));
     }
 
     /** It goes on only for those who are waiting. */

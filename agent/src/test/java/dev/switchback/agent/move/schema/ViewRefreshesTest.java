@@ -45,8 +45,7 @@ class ViewRefreshesTest {
                 new Resolver(0, "old", null, seals, null),
                 null,
                 null,
-                null,
-                Optional.empty());
+                null);
         ViewRefreshes refreshes = new ViewRefreshes(ends);
 
         try {

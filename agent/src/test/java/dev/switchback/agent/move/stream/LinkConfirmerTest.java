@@ -15,7 +15,6 @@ import dev.switchback.stores.api.Parcel;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -58,8 +57,7 @@ class LinkConfirmerTest {
                 null,
                 null,
                 null,
-                null,
-                Optional.empty());
+                null);
         try {
             return new LinkConfirmer(ends, false, false)
                     .settle(new SettleRequest(

@@ -34,8 +34,6 @@ public final class StatementCutter {
             Set.of("SJIS", "SHIFT_JIS_2004", "BIG5", "GBK", "GB18030", "UHC", "JOHAB");
     private static final Set<String> MAY_EXECUTE = Set.of("execute", "explain", "create");
     private static final Set<String> PLAIN_WRITES = Set.of("insert", "update", "delete");
-    private static final Set<String> MAY_DEFINE =
-            Set.of("create", "alter", "drop", "comment", "grant", "revoke", "do", "truncate", "refresh");
     private static final Pattern END = Pattern.compile("\\w+(?: work| transaction)?(?: and(?: no)? chain)?");
 
     /** A stretch of the text, which starts where the one before it ended. */
@@ -54,7 +52,6 @@ public final class StatementCutter {
     private boolean copiesOut;
     private boolean namesBinary;
     private boolean returns;
-    private boolean cutsAtDefinitions;
 
     // Of the piece so far.
     private @Nullable Kind kind;
@@ -62,7 +59,6 @@ public final class StatementCutter {
     private List<String> modes = List.of();
     private boolean mustPrecedeSnapshot;
     private boolean mayGiveRows;
-    private boolean defines;
     private List<String> deallocates = List.of();
     private List<String> executes = List.of();
     private List<SavepointStep> savepoints = List.of();
@@ -95,20 +91,12 @@ public final class StatementCutter {
         return text;
     }
 
-    /** Has it also cut around each statement that {@link Statement#defines}. */
-    public StatementCutter atDefinitions() {
-        cutsAtDefinitions = true;
-        return this;
-    }
-
     /** The pieces come one by one, since a script may have very many. Null once all have come. Empty text has none. */
     public @Nullable Piece next() {
         while (!words.isEmpty() || readStatement()) {
             Statement control = control();
             boolean prepares = words.getFirst().equals("prepare");
-            boolean standsAlone = prepares
-                    || (copiesOut && namesBinary)
-                    || (cutsAtDefinitions && MAY_DEFINE.contains(words.getFirst()));
+            boolean standsAlone = prepares || (copiesOut && namesBinary);
             boolean isFirstAboutSavepoint =
                     savepointTag.isEmpty() && !ownSavepointTag().isEmpty();
             if (kind != null && (control != null || standsAlone || isFirstAboutSavepoint)) {
@@ -238,7 +226,6 @@ public final class StatementCutter {
     private void addToRun() {
         Kind own = kindOfStatement();
         mayGiveRows |= returns || !PLAIN_WRITES.contains(words.getFirst());
-        defines |= MAY_DEFINE.contains(words.getFirst());
         mustPrecedeSnapshot |= own == Kind.SETUP
                 && words.stream().anyMatch(word -> word.equals("lock") || word.startsWith("transaction"))
                 && ownSavepointTag().isEmpty();
@@ -312,7 +299,6 @@ public final class StatementCutter {
                 clues.takeChanges() || prepares != null,
                 clues.takeCalls(),
                 kind == Kind.WRITE && !mayGiveRows,
-                defines,
                 clues.takeSettingParameters(),
                 deallocates,
                 executes,
@@ -320,7 +306,7 @@ public final class StatementCutter {
                 prepares);
         kind = null;
         savepointTag = "";
-        mustPrecedeSnapshot = mayGiveRows = defines = false;
+        mustPrecedeSnapshot = mayGiveRows = false;
         deallocates = List.of();
         executes = List.of();
         savepoints = List.of();

@@ -78,22 +78,13 @@ final class Holder {
         }
         // Either way, since the client could make that setting too.
         server.run(transaction.work.mayHave(Effect.LOCK) ? MAY_HAVE_LOCKED : ONLY_WRITES);
-        Deploy deploy = Optional.ofNullable(transaction.deploy)
-                .filter(Deploy::mayHaveBegun)
-                .orElse(null);
-        Answer seal =
-                deploy == null ? askForSeal() : server.run(deploy.store().sealSql(), transaction.entry.sealPass());
+        Answer seal = askForSeal();
         ending.afterStatements(() -> {
             Diagnostic violation = deferred.failure();
             if (deferred.wasTooEarly()) {
                 seal(deferred);
             } else if (violation != null) {
                 ending.refuse(violation);
-            } else if (deploy != null && seal.failure() == null && seal.rows().isEmpty()) {
-                deploy.noteTakenBack();
-                seal(deferred);
-            } else if (deploy != null && seal.failure() == null) {
-                sealed(deploy.store().sealed(seal.rows().getFirst()));
             } else {
                 answered(seal, 0);
             }

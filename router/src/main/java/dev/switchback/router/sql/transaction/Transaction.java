@@ -77,10 +77,6 @@ public final class Transaction {
     @Nullable
     Diagnostic refusalToCommit;
 
-    /** Present once it has had a statement that may change a new store's schema. */
-    @Nullable
-    Deploy deploy;
-
     Transaction(Loop loop, Upstream server, Entry entry, Clearance clearance) {
         this.loop = loop;
         this.server = server;

@@ -3,7 +3,6 @@ package dev.switchback.router.sql.transaction;
 import dev.switchback.pgwire.Backend;
 import dev.switchback.pgwire.Diagnostic;
 import dev.switchback.pgwire.SqlState;
-import dev.switchback.router.sql.Deploys;
 import dev.switchback.router.sql.Entry;
 import dev.switchback.router.sql.Neighbourhood;
 import dev.switchback.router.sql.Neighbourhood.Evidence;
@@ -248,18 +247,6 @@ public final class Transactions {
             }
         });
         return true;
-    }
-
-    /** Null unless the statement may change the schema of a store that carries that. */
-    public @Nullable Deploy deployFor(Statement statement, Transaction transaction) {
-        Deploys store = statement.defines() ? transaction.entry.deploys() : null;
-        if (store == null || transaction.stage != Stage.OPEN) {
-            return null;
-        }
-        if (transaction.deploy == null) {
-            transaction.deploy = new Deploy(store, transaction, replies, host, () -> startsOver(false));
-        }
-        return transaction.deploy;
     }
 
     private void keepInBlock(Transaction transaction, @Nullable Diagnostic refusalToCommit) {

@@ -134,19 +134,6 @@ public final class ClientMessages implements MessageReader.Policy {
         return part;
     }
 
-    /** Gives a piece back in several, if it has a definition and more. Says whether it has. */
-    public boolean cutsAtDefinitions(Message piece) {
-        Query parts = new Query(piece, cutters.andThen(StatementCutter::atDefinitions));
-        List<Message> all = new ArrayList<>();
-        while (parts.upcoming != null) {
-            all.add(parts.nextPiece());
-        }
-        if (all.size() > 1) {
-            all.reversed().forEach(this::giveBack);
-        }
-        return all.size() > 1;
-    }
-
     /** Whether a piece of the same simple query comes next. */
     public boolean hasMorePieces() {
         return returned.isEmpty()

@@ -73,11 +73,6 @@ public interface StoreDriver extends AutoCloseable {
     /** The new store's end, for whoever writes there. */
     Side openNewSide(DatasetOrders dataset, int link, Committer committer);
 
-    /** Present only for a move whose schema may change after cutover. Such a one has one link. */
-    default Optional<Deploys> openDeploys(DatasetOrders dataset, boolean old) {
-        return Optional.empty();
-    }
-
     /** For looks at a shard, or at both ends of a link, under these orders. */
     List<Watch> watch(DatasetOrders dataset, int shard);
 

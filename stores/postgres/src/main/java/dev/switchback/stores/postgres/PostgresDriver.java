@@ -23,7 +23,6 @@ import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.stores.api.Committer;
-import dev.switchback.stores.api.Deploys;
 import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.MoveLeftovers;
 import dev.switchback.stores.api.PortClaims;
@@ -36,7 +35,6 @@ import dev.switchback.stores.postgres.catalog.Inspector;
 import dev.switchback.stores.postgres.catalog.SearchPath;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.catalog.WholeDatabase;
-import dev.switchback.stores.postgres.deploy.PostgresDeploys;
 import dev.switchback.stores.postgres.index.FeedInstaller;
 import dev.switchback.stores.postgres.index.PostgresFeed;
 import dev.switchback.stores.postgres.index.UnfedAuthority;
@@ -71,6 +69,7 @@ import dev.switchback.stores.postgres.plan.Orphans;
 import dev.switchback.stores.postgres.plan.Preview;
 import dev.switchback.stores.postgres.plan.Rehearsal;
 import dev.switchback.stores.postgres.plan.ReplicationCheck;
+import dev.switchback.stores.postgres.plan.Rereading;
 import dev.switchback.stores.postgres.plan.ReshapeOutline;
 import dev.switchback.stores.postgres.plan.ShardDoctor;
 import dev.switchback.stores.postgres.plan.WalAdvice;
@@ -252,7 +251,7 @@ public final class PostgresDriver implements StoreDriver {
         if (move != null) {
             ReplicationCheck.ofOurOwnTables(inspector, move.store());
         }
-        return new Amender(inspector, request).inspect();
+        return new Rereading(inspector, request).addTo(new Amender(inspector, request).inspect());
     }
 
     @Override
@@ -431,16 +430,6 @@ public final class PostgresDriver implements StoreDriver {
                 new JointInstall(),
                 later -> newStoreCheck(later).ofLink(ends.from(), ends.to()),
                 later -> newStoreCheck(later).ofOrder(ends.from(), ends.to()));
-    }
-
-    @Override
-    public Optional<Deploys> openDeploys(DatasetOrders dataset, boolean old) {
-        return Optional.of(dataset)
-                .filter(orders -> WholeDatabase.isHeldBy(orders.layout()))
-                .map(orders -> new PostgresDeploys(
-                        siteOfSide(orders, 0, old),
-                        old,
-                        siteOfSide(orders, 0, false).server()));
     }
 
     private DatasetShard siteOfSide(DatasetOrders dataset, int link, boolean old) {

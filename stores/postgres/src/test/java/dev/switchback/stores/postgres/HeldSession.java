@@ -8,7 +8,6 @@ import dev.switchback.protocol.data.Sealed;
 import dev.switchback.protocol.data.Verdict;
 import dev.switchback.stores.api.Side;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Sql;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -81,22 +80,6 @@ final class HeldSession implements AutoCloseable {
                     List.of(Base64.getEncoder().encodeToString(row.getBytes("parcel"))));
         }
         return preparedAs == null ? this : run("PREPARE TRANSACTION '" + preparedAs + "'; BEGIN");
-    }
-
-    /** Makes it a deploy of this one statement, and gives its script. */
-    String sealAsDeployOf(String statement) throws SQLException {
-        run(NAMES.fill("SELECT ${sql}.before_definition(%s, 'public', %s, '%s')")
-                .formatted(gaps, Sql.literal(statement), pass));
-        run(statement).run(NAMES.fill("SELECT ${sql}.after_definition('%s')").formatted(pass));
-        try (Statement sealing = connection.createStatement();
-                ResultSet row = sealing.executeQuery(
-                        NAMES.fill("SELECT convert_from(script, 'UTF8') FROM ${sql}.seal_deploy('%s')")
-                                .formatted(pass))) {
-            row.next();
-            // A holder that waits for the old store keeps its session awake, and a test's does not.
-            run("SET LOCAL idle_in_transaction_session_timeout = 0");
-            return row.getString(1);
-        }
     }
 
     Sealed sealed() {

@@ -9,7 +9,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
-/** A move is removed while its new store takes another step, such as the end of a deploy. */
+/** A move is removed while its new store takes another step. */
 class MoveRemovalRaceTest {
     private static final String WAITING_FOR_THE_STATE = """
             SELECT pid FROM pg_stat_activity

@@ -21,7 +21,7 @@ class UpgradeUnderTrafficTest {
             ALTER TABLE ${move}.links DROP given_up_at CASCADE;
             ALTER TABLE ${move}.ranges DROP loaded_to CASCADE, DROP loaded CASCADE, DROP loaded_under CASCADE, DROP agreed_in CASCADE;
             ALTER TABLE ${move}.move DROP indexed CASCADE;
-            DROP TABLE ${move}.preloaded, ${move}.drawing, ${move}.deploys, ${move}.offered_deploy, ${state}.type_numbers CASCADE;
+            DROP TABLE ${move}.preloaded, ${move}.drawing, ${state}.type_numbers CASCADE;
             DO $$ BEGIN
               EXECUTE (SELECT 'DROP SEQUENCE ' || string_agg(oid::regclass::text, ', ') || ' CASCADE' FROM pg_class
                        WHERE relnamespace = ${moveName}::regnamespace AND relkind = 'S'

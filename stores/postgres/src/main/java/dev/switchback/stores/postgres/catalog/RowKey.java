@@ -122,7 +122,7 @@ public record RowKey(Names names, MappedTable table) {
         return new SqlTemplate().with("prefix", Sql.literal(indexPrefix(names))).render("catalog/group#drop_indexes");
     }
 
-    public static String indexPrefix(Names names) {
+    private static String indexPrefix(Names names) {
         return "switchback_rows_%08x_".formatted(names.dataset().hashCode());
     }
 

@@ -1,7 +1,6 @@
 package dev.switchback.stores.postgres.model;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.spec.Amendment;
 import dev.switchback.stores.postgres.catalog.Field;
@@ -28,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  * @param annexes what a group has gained, in order
  * @param widenings of all amendments so far
  * @param surveys the marks that this one's inspection has left on the shards, which an earlier disk lacks
- * @param deployed the last deploy. All the rest has come since.
  */
 public record Alteration(
         int format,
@@ -41,22 +39,15 @@ public record Alteration(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> droppedColumns,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Annex> annexes,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Widening> widenings,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> surveys,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Deployed deployed) {
-    public static final int FORMAT = 3;
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> surveys) {
+    public static final int FORMAT = 2;
 
-    /** A design may take megabytes, and is asked for at every turn. An entry lasts as long as its orders do. */
+    /** One that brings a group's new tables is large, and is asked for at every turn. An entry lasts as long as its orders do. */
     private static final Map<String, Alteration> READ = Collections.synchronizedMap(new WeakHashMap<>());
 
-    static final Alteration NONE = since(null);
-
-    /**
-     * A schema change that the stores took in by themselves. No amendment can give it to one that lacks it.
-     *
-     * @param amendment the number that it has among those
-     * @param design takes the place of the planned one
-     */
-    public record Deployed(int amendment, MoveSchema design) {}
+    static final Alteration NONE = new Alteration(
+            FORMAT, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(),
+            List.of());
 
     /** Format 1 has no {@code redefinitions}. */
     public Alteration {
@@ -131,37 +122,6 @@ public record Alteration(
         return Json.read(structures, Alteration.class);
     }
 
-    public static Amendment ofDeploy(int number, MoveSchema design, @Nullable Epoch leastEpoch) {
-        Alteration alteration = since(new Deployed(number, design)).withRecord(design.record(), design.fields());
-        return new Amendment(number, Json.text(alteration), leastEpoch);
-    }
-
-    private static Alteration since(@Nullable Deployed deployed) {
-        return new Alteration(
-                formatFor(deployed),
-                List.of(),
-                List.of(),
-                List.of(),
-                List.of(),
-                List.of(),
-                List.of(),
-                List.of(),
-                List.of(),
-                List.of(),
-                List.of(),
-                deployed);
-    }
-
-    /** Release 0.6 can read any that follows no deploy. */
-    public static int formatFor(@Nullable Deployed deployed) {
-        return deployed == null ? 2 : FORMAT;
-    }
-
-    /** The number of the last deploy, or 0. */
-    public int lastDeploy() {
-        return deployed == null ? 0 : deployed.amendment();
-    }
-
     public Stream<AddedColumn> columnsIn(boolean oldStore) {
         return columns.stream().filter(each -> each.inOldStore() == oldStore);
     }
@@ -209,7 +169,6 @@ public record Alteration(
                 droppedColumns,
                 annexes,
                 widenings,
-                surveys,
-                deployed);
+                surveys);
     }
 }

@@ -3,7 +3,6 @@ package dev.switchback.stores.postgres.model;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.spec.Amendment;
 import dev.switchback.protocol.spec.Layout;
-import dev.switchback.protocol.spec.MoveDesign;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Sql;
@@ -34,26 +33,10 @@ public record KeptAmendment(Amendment amendment, Layout layout) {
                 .filter(kept -> kept.layout().withId(next.id()).equals(next))
                 .map(KeptAmendment::amendment)
                 .filter(lost -> lost.number() > CodeVersion.numberOf(known)
-                        && (isOfADeploy(lost)
-                                || Alteration.of(lost)
-                                        .columns()
-                                        .equals(Alteration.of(known).columns())))
+                        && Alteration.of(lost)
+                                .columns()
+                                .equals(Alteration.of(known).columns()))
                 .findAny();
-    }
-
-    /** The deploy that this store of the move has taken in, if the controllers have yet to hear of it. */
-    public static Optional<Amendment> untoldDeploy(
-            Session session, Names names, MoveDesign design, @Nullable Amendment known) {
-        return CodeVersion.readIn(design, session, names).aheadOf(known).stream()
-                .flatMap(
-                        _ -> session.texts(names.template().render("codegen/drift/amend#kept"), holder(names)).stream())
-                .map(text -> Json.read(text, KeptAmendment.class).amendment())
-                .filter(KeptAmendment::isOfADeploy)
-                .findAny();
-    }
-
-    public static boolean isOfADeploy(Amendment amendment) {
-        return Alteration.of(amendment).lastDeploy() == amendment.number();
     }
 
     private static String holder(Names names) {

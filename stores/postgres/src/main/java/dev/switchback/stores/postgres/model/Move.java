@@ -41,10 +41,6 @@ public record Move(
                 migration.amendment());
     }
 
-    public Move under(Amendment later) {
-        return new Move(links, isOld, shard, layout, design, later);
-    }
-
     /** With which both stores show a version. */
     public long leastEpoch() {
         Epoch amended = amendment == null ? null : amendment.leastEpoch();
@@ -52,12 +48,8 @@ public record Move(
     }
 
     public MoveSchema transplant() {
-        if (amendment == null) {
-            return MoveSchema.of(design.structures());
-        }
-        Alteration alteration = Alteration.of(amendment);
-        Alteration.Deployed deployed = alteration.deployed();
-        return (deployed == null ? MoveSchema.of(design.structures()) : deployed.design()).amended(alteration);
+        MoveSchema planned = MoveSchema.of(design.structures());
+        return amendment == null ? planned : planned.amended(Alteration.of(amendment));
     }
 
     public boolean hasOneLink() {

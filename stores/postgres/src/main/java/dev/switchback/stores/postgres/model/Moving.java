@@ -1,12 +1,10 @@
 package dev.switchback.stores.postgres.model;
 
-import dev.switchback.protocol.Json;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.stores.postgres.catalog.CatalogChange;
 import dev.switchback.stores.postgres.jdbc.Place;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Names;
-import dev.switchback.stores.postgres.sql.Sql;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param layout the layout that the move added, as it was called when the server was given its structures
  * @param objects what the move created in the new store
  * @param strays a condition: the tables hold rows that belong to no record
- * @param annexed the structures, with what amendments and deploys have made of a group
+ * @param annexed the structures, with the tables that amendments have added to a group
  */
 public record Moving(
         int format,
@@ -30,11 +28,6 @@ public record Moving(
     /** As far as the move's end needs it. */
     public MoveSchema transplant() {
         return MoveSchema.of(annexed == null ? structures : annexed);
-    }
-
-    /** The statement that has a store keep these structures in the place of the planned ones. */
-    public static String keeping(MoveSchema transplant, Names names) {
-        return "\nCOMMENT ON TABLE " + names.move() + ".move IS " + Sql.literal(Json.text(transplant)) + ";\n";
     }
 
     public static Optional<Moving> read(Session session, Names names) {

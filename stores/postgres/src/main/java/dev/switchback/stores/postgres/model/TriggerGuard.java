@@ -66,20 +66,8 @@ public record TriggerGuard(List<Attachment> triggers) {
                 "TRIGGER " + Sql.identifier(trigger.name()) + " ON " + trigger.relation(), "fires from cutover on");
     }
 
-    /** Those that have no guard yet. */
-    public TriggerGuard lacking() {
-        return new TriggerGuard(
-                triggers.stream().filter(each -> !isGuarded(each.sql())).toList());
-    }
-
-    private static boolean isGuarded(String create) {
-        return create.contains("'" + MoveSchema.LANDING);
-    }
-
     public String guard() {
-        return Sql.lines(
-                triggers,
-                trigger -> replace(trigger, isGuarded(trigger.sql()) ? trigger.sql() : guarded(trigger.sql())));
+        return Sql.lines(triggers, trigger -> replace(trigger, guarded(trigger.sql())));
     }
 
     /** It passes over a trigger that has been dropped. */

@@ -5,7 +5,6 @@ import dev.switchback.protocol.Json;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.MirrorFacts;
 import dev.switchback.protocol.orders.ShardOrders;
-import dev.switchback.protocol.spec.Amendment;
 import dev.switchback.protocol.spec.Layout;
 import dev.switchback.stores.api.Environment;
 import dev.switchback.stores.api.SideLook;
@@ -166,9 +165,7 @@ record MoveLooker(DatasetShard datasetShard, Move move, Layout old, MigrationOrd
         if ((move.isOld() || seen.shapeChanged()) && old.holdsAGroup() && !stamp.isOfEarlierRelease()) {
             new NewTables(session, names).tend(seen.shapeChanged());
         }
-        if (seen.links().stream().anyMatch(this::isContracted)
-                && KeptAmendment.untoldDeploy(session, names, move.design(), move.amendment())
-                        .isEmpty()) {
+        if (seen.links().stream().anyMatch(this::isContracted)) {
             // Facts would have recovered controllers finish the contract.
             stamp.requireNotAheadOf(move.amendment());
         }
@@ -279,17 +276,10 @@ record MoveLooker(DatasetShard datasetShard, Move move, Layout old, MigrationOrd
 
     private Optional<Blocker> fault(Session session, Seen seen, CodeVersion stamp, Optional<Blocker> voided) {
         Changes changes = new Changes(session, datasetShard.names());
-        return untold(session, stamp)
-                .map(kept -> KeptAmendment.isOfADeploy(kept)
-                        ? Changes.ofAnUntoldDeploy(kept.number())
-                        : changes.ofALostAmendment(seen.shapeChanged()))
-                .or(() -> changes.fault(stamp, move.amendment(), seen.shapeChanged(), seen.disabledTriggers(), voided));
-    }
-
-    /** The store's amendment, if the controllers lack it and can take it from there. */
-    private Optional<Amendment> untold(Session session, CodeVersion stamp) {
         return stamp.aheadOf(move.amendment())
-                .flatMap(_ -> KeptAmendment.toTakeBack(session, datasetShard.names(), move.layout(), move.amendment()));
+                .flatMap(_ -> KeptAmendment.toTakeBack(session, datasetShard.names(), move.layout(), move.amendment()))
+                .map(_ -> changes.ofALostAmendment(seen.shapeChanged()))
+                .or(() -> changes.fault(stamp, move.amendment(), seen.shapeChanged(), seen.disabledTriggers(), voided));
     }
 
     private Held held(Session session, LookStart start) {

@@ -3,7 +3,6 @@ package dev.switchback.stores.postgres.move;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.orders.DatasetOrders;
-import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.spec.Layout;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.stores.api.Contents;
@@ -36,7 +35,6 @@ import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Alteration;
 import dev.switchback.stores.postgres.model.CodeVersion;
 import dev.switchback.stores.postgres.model.Installed;
-import dev.switchback.stores.postgres.model.KeptAmendment;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.move.copy.PostgresContents;
 import dev.switchback.stores.postgres.move.copy.PostgresCopies;
@@ -257,7 +255,7 @@ public record PostgresSide(
             if (!move.isOld()) {
                 newShardCheck.accept(orders);
             }
-            new MoveInstaller(datasetShard, asPeerHasIt(orders), attempt).install(orders);
+            new MoveInstaller(datasetShard, asOrdered(orders), attempt).install(orders);
             made.set(true);
         });
         if (made.get() && !move.isOld()) {
@@ -475,20 +473,6 @@ public record PostgresSide(
     public void addRules(DatasetOrders orders, LockAttempt attempt) {
         new CarriedRules(datasetShard).add(asOrdered(orders).amendment(), attempt);
         new LateKeys(datasetShard).finish(attempt);
-    }
-
-    /** The controllers hear of a deploy only while both stores answer. */
-    private Move asPeerHasIt(DatasetOrders orders) {
-        Move ordered = asOrdered(orders);
-        if (!WholeDatabase.isHeldBy(move.layout())
-                || Objects.requireNonNull(orders.migration()).stage() != MigrationOrders.Stage.MIRRORING) {
-            return ordered;
-        }
-        try (Session session = peer.server().brief()) {
-            return KeptAmendment.untoldDeploy(session, peer.names(), ordered.design(), ordered.amendment())
-                    .map(ordered::under)
-                    .orElse(ordered);
-        }
     }
 
     /** An amendment changes a move's orders while its sides stay open. */

@@ -94,9 +94,8 @@ final class AlterationSurvey {
     }
 
     Alteration alteration() {
-        Alteration.Deployed deployed = Alteration.of(request.earlier()).deployed();
         return new Alteration(
-                Alteration.formatFor(deployed),
+                Alteration.FORMAT,
                 List.copyOf(columns),
                 List.copyOf(rules),
                 carried,
@@ -106,8 +105,7 @@ final class AlterationSurvey {
                 droppedColumns,
                 annexes,
                 List.copyOf(widenings),
-                surveys,
-                deployed);
+                surveys);
     }
 
     /** In words. */

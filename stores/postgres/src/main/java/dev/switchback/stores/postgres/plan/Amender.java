@@ -51,7 +51,6 @@ import org.jspecify.annotations.Nullable;
 /** Works out an amendment, and tries it on the first shard of each store in a transaction that is rolled back. */
 public record Amender(Inspector inspector, Inspection.OfAmendment request) {
     private static final String TAKEN_BACK = "the stores had an amendment that the controllers' backup lacked";
-    private static final String DEPLOYED = "a schema change has come through the port";
 
     /** What one shard of a migration within its store calls for, as if there were no other. */
     public static Inspection.Amended ofOneShard(DatasetShard shard, DatasetOrders orders) {
@@ -74,16 +73,9 @@ public record Amender(Inspector inspector, Inspection.OfAmendment request) {
     }
 
     public Inspection.Amended inspect() {
-        Amendment lost = lostAmendment().orElse(null);
-        if (lost != null && KeptAmendment.isOfADeploy(lost)) {
-            // Under its own number, so that the stores have nothing more to do.
-            return new Inspection.Amended(request.next(), lost.structures(), List.of(DEPLOYED), lost.number() - 1);
-        }
-        return new Rereading(inspector, request)
-                .addTo(
-                        lost == null
-                                ? workOut(List.of())
-                                : new Amender(inspector, request.after(lost)).workOut(List.of(TAKEN_BACK)));
+        return lostAmendment()
+                .map(lost -> new Amender(inspector, request.after(lost)).workOut(List.of(TAKEN_BACK)))
+                .orElseGet(() -> workOut(List.of()));
     }
 
     /** The latest that a move's stores have and the controllers lack. */

@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 public record LaterRelease(int number, Set<String> keywords) {
     private static final int WITH_SAFE_SEARCH_PATH = 17;
 
-    public static LaterRelease of(Session session) {
+    static LaterRelease of(Session session) {
         return new LaterRelease(
                 Math.toIntExact(session.number("SELECT current_setting('server_version_num')::integer / 10000")),
                 Set.copyOf(session.texts("SELECT word FROM pg_get_keywords() WHERE catcode <> 'U'")));

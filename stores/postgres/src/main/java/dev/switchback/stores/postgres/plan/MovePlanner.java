@@ -180,7 +180,7 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
                 .toList();
         oneDrawer.forEach(
                 blocker -> remarks.note("A sequence that goes on where it is rules out a canary: " + blocker.next()));
-        if (request.layout().holdsAGroup() && !WholeDatabase.isHeldBy(request.layout())) {
+        if (request.layout().holdsAGroup()) {
             remarks.note(MoveCode.LIMITS);
         }
 
@@ -325,7 +325,14 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
                 IntStream.range(0, target.shards().size())
                         .mapToObj(shard -> Sql.lines(blocks, block -> block.onNewShard(shard)))
                         .toList(),
-                origin.lateIndexes(),
+                Stream.concat(
+                                origin.cargo().afterCopy().stream()
+                                        .map(index -> new MoveSchema.Index(
+                                                index.qualifiedName(),
+                                                index.sql()
+                                                        .replaceFirst("^CREATE INDEX", "CREATE INDEX CONCURRENTLY"))),
+                                origin.remainder().refreshes(origin.cargo()).stream())
+                        .toList(),
                 outcome.atContract(),
                 Sql.script(List.of(origin.triggers().guard(), Sql.lines(blocks, SequenceBlock::capOld))),
                 Sql.script(List.of(origin.triggers().restore(), Sql.lines(blocks, SequenceBlock::uncapOld))),

@@ -9,7 +9,6 @@ import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.CodeVersion;
 import dev.switchback.stores.postgres.model.Installed;
-import dev.switchback.stores.postgres.model.KeptAmendment;
 import dev.switchback.stores.postgres.model.MoveSchema;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Refusals;
@@ -42,10 +41,7 @@ public final class NewStoreCheck {
                 .onEveryShard(
                         request.store(),
                         (session, _) -> CodeVersion.readIn(request.move().design(), session, names)
-                                .aheadOf(request.amendment())
-                                .filter(_ -> KeptAmendment.untoldDeploy(
-                                                session, names, request.move().design(), request.amendment())
-                                        .isEmpty()))
+                                .aheadOf(request.amendment()))
                 .stream()
                 .flatMap(Optional::stream)
                 .distinct()

@@ -21,7 +21,6 @@ import dev.switchback.stores.postgres.catalog.Table.Column;
 import dev.switchback.stores.postgres.catalog.WholeDatabase;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Installed;
-import dev.switchback.stores.postgres.model.MoveSchema;
 import dev.switchback.stores.postgres.model.SchemaExport;
 import dev.switchback.stores.postgres.model.SequenceState;
 import dev.switchback.stores.postgres.model.TriggerGuard;
@@ -69,16 +68,12 @@ record Origin(
     record Sample(int size, String records) {}
 
     static Origin read(Session session, Inspection.OfPlan request, Slicing target, LaterRelease release) {
-        return readWithin(session.begin("ISOLATION LEVEL REPEATABLE READ"), request, target, release);
-    }
-
-    /** In a transaction that has begun. What this does there must be rolled back. */
-    static Origin readWithin(Session session, Inspection.OfPlan request, Slicing target, LaterRelease release) {
         Names real = Names.of(request.plan().dataset());
         // A group can be rehearsed before it is adopted.
         boolean ofAGroup = request.layout().holdsAGroup();
         List<Field> remembered =
                 ofAGroup ? List.of() : Installed.require(session, real).fields();
+        session.begin("ISOLATION LEVEL REPEATABLE READ");
         Names scratch = Names.of(ScratchTables.freshSchema());
         session.execute("CREATE SCHEMA " + scratch.state());
         if (ofAGroup) {
@@ -195,17 +190,6 @@ record Origin(
                                 .render("plan/survey#sample"),
                         Sample.class)
                 .getFirst();
-    }
-
-    /** What is built after the copy. */
-    List<MoveSchema.Index> lateIndexes() {
-        return Stream.concat(
-                        cargo.afterCopy().stream()
-                                .map(index -> new MoveSchema.Index(
-                                        index.qualifiedName(),
-                                        index.sql().replaceFirst("^CREATE INDEX", "CREATE INDEX CONCURRENTLY"))),
-                        remainder.refreshes(cargo).stream())
-                .toList();
     }
 
     /** What must be equal on every shard, by the name of each object. */

@@ -42,29 +42,15 @@ final class SchemaImporter {
     /** It is {@code ours} if we may act as it. */
     private record Role(String name, boolean ours) {}
 
-    /** For a store that cannot be asked, and that has the roles of the session's. What it may have is made only if it lacks that. */
-    static SchemaImporter ofAnyStore(Session session, int release, Origin origin) {
-        SchemaImporter importer = new SchemaImporter(session, release, origin.mends(), origin.cargo(), new Remarks());
-        origin.cargo().objects().stream()
-                .filter(object -> object.sql() != null && (object.holdsRows() || object.isSequence()))
-                .forEach(importer.missing::add);
-        return importer;
-    }
-
-    private SchemaImporter(
-            Session session, int release, Map<String, String> mends, SchemaExport cargo, Remarks remarks) {
+    /** Refuses whatever cannot be made here exactly. */
+    SchemaImporter(Session session, int release, Origin origin, SchemaExport cargo, Remarks remarks) {
         this.roles = session.records(new SqlTemplate().render("plan/survey#roles"), Role.class).stream()
                 .collect(Collectors.toMap(Role::name, Role::ours));
-        this.mends = mends;
+        this.mends = origin.mends();
         this.ourRole = session.texts("SELECT current_user").getFirst();
         this.release = release;
         this.cargo = cargo;
         this.remarks = remarks;
-    }
-
-    /** Refuses whatever cannot be made here exactly. */
-    SchemaImporter(Session session, int release, Origin origin, SchemaExport cargo, Remarks remarks) {
-        this(session, release, origin.mends(), cargo, remarks);
         Refusals refusals = new Refusals();
         Definitions here = new Definitions(session, List.of(), List.of());
         cargo.objects().forEach(object -> compare(object, here.namesake(object).orElse(null), refusals));

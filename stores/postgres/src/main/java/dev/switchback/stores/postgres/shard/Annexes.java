@@ -144,7 +144,7 @@ record Annexes(
         }
         SqlTemplate template = scopeOf(blueprint);
         return Sql.script(List.of(
-                Moving.keeping(move.transplant(), datasetShard.names()),
+                template.fill("COMMENT ON TABLE ${move}.move IS ") + Sql.literal(Json.text(move.transplant())) + ";",
                 move.isOld() && !due().isEmpty()
                         ? Sql.lines(due(), Annex::guardOld) + "\n" + template.render(TEMPLATES + "owe")
                         : ""));

@@ -8,7 +8,6 @@ import dev.switchback.stores.postgres.model.CodeVersion;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.model.LateRule;
 import dev.switchback.stores.postgres.model.Move;
-import dev.switchback.stores.postgres.model.Moving;
 import dev.switchback.stores.postgres.sql.Sql;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
@@ -18,10 +17,7 @@ public record LateRules(DatasetShard datasetShard, Move move) {
 
     /** Adds those that it lacks, in the session's transaction. They count as carried, so the move's end leaves them out. */
     public void add(Session session, LockAttempt attempt) {
-        // The store's own, since the controllers may not have heard of its last deploy.
-        List<LateRule> planned = LateRule.of(Moving.read(session, datasetShard.names())
-                .map(Moving::transplant)
-                .orElseGet(move::transplant));
+        List<LateRule> planned = LateRule.of(move.transplant());
         if (planned.isEmpty() || !Facts.areKept(session, datasetShard.names())) {
             return;
         }

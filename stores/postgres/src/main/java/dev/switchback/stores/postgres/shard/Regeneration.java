@@ -4,7 +4,6 @@ import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.spec.Amendment;
 import dev.switchback.protocol.spec.Layout;
 import dev.switchback.stores.api.LockAttempt;
-import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.catalog.AgreedTables;
 import dev.switchback.stores.postgres.catalog.DeferredDrops;
 import dev.switchback.stores.postgres.catalog.DropTarget;
@@ -95,9 +94,6 @@ public record Regeneration(
                     || stamp.amendment() > CodeVersion.numberOf(amendment)
                     || !(amends(stamp) || stamp.isOfEarlierRelease() || isRespelled(session))) {
                 return Optional.empty();
-            }
-            if (stamp.amendment() < Alteration.of(amendment).lastDeploy()) {
-                throw StoreException.notReady("it lacks a deploy, which it must first take from the other store");
             }
             annexes = Annexes.read(session, datasetShard, installed, move);
             annexes.create();

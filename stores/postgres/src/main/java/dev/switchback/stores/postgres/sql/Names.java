@@ -18,7 +18,6 @@ public record Names(String dataset, String state, String code) {
     private static final int GATE_LOCKS = 0x53574220;
     private static final int WRITER_LOCKS = 0x53574221;
     private static final int WARMING_LOCKS = 0x53574212;
-    private static final int DEPLOY_LOCKS = 0x53574230;
     private static final int SLOT_LOCKS = 0x53574211;
     private static final int FIRST_LINK_LOCK = 0x53580000;
     private static final int FIRST_PERMIT_LOCK = 0x53600000;
@@ -103,7 +102,6 @@ public record Names(String dataset, String state, String code) {
                 .with("carrierLock", CARRIER_LOCKS + ", " + lock)
                 .with("unwrappedLock", UNWRAPPED_LOCKS + ", " + lock)
                 .with("structureLock", STRUCTURE_LOCKS + ", " + lock)
-                .with("deployLock", DEPLOY_LOCKS + ", " + lock)
                 .with("holdLock", HOLD_LOCKS + ", " + lock)
                 .with("underWay", Sql.literal("switchback.under_way_" + lock))
                 .with("lastNote", Sql.literal("switchback.last_note_" + lock))

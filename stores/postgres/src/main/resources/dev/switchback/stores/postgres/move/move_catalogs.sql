@@ -32,12 +32,12 @@ CREATE FUNCTION ${code}.is_own_row(_xmin xid) RETURNS boolean LANGUAGE sql AS $s
                      + (_xmin::text::bigint - pg_current_xact_id()::text::bigint & 4294967295)) = 'in progress' END
 $switchback$;
 
-CREATE FUNCTION ${code}.written_catalog(_excepted regclass[] DEFAULT '{}') RETURNS text LANGUAGE plpgsql AS $switchback$
+CREATE FUNCTION ${code}.written_catalog() RETURNS text LANGUAGE plpgsql AS $switchback$
 DECLARE
   _catalog regclass;
   _is_written boolean;
 BEGIN
-  FOR _catalog IN SELECT * FROM ${code}.touched(${code}.catalogs(false)) id WHERE id <> ALL (_excepted) LOOP
+  FOR _catalog IN SELECT * FROM ${code}.touched(${code}.catalogs(false)) LOOP
     IF pg_stat_get_xact_tuples_deleted(_catalog) > 0 OR NOT has_table_privilege(_catalog, 'SELECT') THEN
       _is_written := current_setting('track_counts');
     ELSE
@@ -123,7 +123,7 @@ CREATE FUNCTION ${code}.require_two_copies(_changed text) RETURNS void LANGUAGE 
 BEGIN
   IF (CASE WHEN _changed IS NOT NULL THEN EXISTS (SELECT FROM ${code}.valid_fences WHERE NOT alone) END) THEN
     RAISE feature_not_supported USING
-      MESSAGE = 'switchback: from cutover until contract the schema may not change in this way, since a rollback would lose that',
+      MESSAGE = 'switchback: from cutover until contract the schema may not change, since a rollback would lose that',
       DETAIL = format('The transaction has changed %s.', _changed),
       HINT = 'Run switchback rollback, make the change, and run amend and cutover. Or make it after contract.'
              ' To write without a trigger of your own, disable that one by its name.';

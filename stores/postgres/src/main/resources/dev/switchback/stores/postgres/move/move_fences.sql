@@ -35,19 +35,11 @@ CREATE SEQUENCE ${code}.wanted_at;
 CREATE FUNCTION ${code}.micros(_moment timestamptz) RETURNS bigint IMMUTABLE RETURN extract(epoch FROM _moment - 'epoch') * 1000000;
 CREATE FUNCTION ${code}.note_wanted() RETURNS bigint RETURN setval(${wantedAt}, ${code}.micros(clock_timestamp()));
 
--- From a deploy's offer until it is finished, these functions may not fit the tables.
-CREATE FUNCTION ${code}.require_no_deploy() RETURNS void LANGUAGE plpgsql AS $switchback$
-BEGIN
-  IF EXISTS (TABLE ${move}.offered_deploy) THEN
-    RAISE SQLSTATE 'SB503' USING MESSAGE = 'switchback: a deploy is being finished';
-  END IF;
-END $switchback$;
-
 -- For a step that changes a fence. The port's transactions hold the gate from their beginning, so it comes first.
 CREATE FUNCTION ${code}.lock_fences(_wait_ms integer) RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
   PERFORM set_config('lock_timeout', _wait_ms::text, true), pg_advisory_xact_lock_shared(${structureLock});
-  PERFORM ${code}.note_wanted(), ${code}.lock_gate(), ${code}.require_no_deploy(), ${code}.lock_writers(_wait_ms), ${code}.turn_gate();
+  PERFORM ${code}.note_wanted(), ${code}.lock_gate(), ${code}.lock_writers(_wait_ms), ${code}.turn_gate();
 END $switchback$;
 
 -- A step may be for several of the server's links. Its epochs are then by slice, with 0 for those that are to stay as they are.

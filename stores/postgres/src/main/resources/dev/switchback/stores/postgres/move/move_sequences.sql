@@ -50,13 +50,12 @@ END $switchback$;
 -- waiting for the caller. Unless _exact, which takes ten times as long for them, also for one that has not been called.
 CREATE FUNCTION ${code}.places(_exact boolean) RETURNS bigint[] LANGUAGE plpgsql SET lock_timeout = '20ms' AS $switchback$
 DECLARE
-  -- After a deploy the other store may have another list of them.
-  _idle text[] := CASE WHEN EXISTS (TABLE ${move}.offered_deploy) THEN ${sequences} WHEN ${code}.draws() THEN '{}' ELSE ${code}.handed() END;
+  _idle text[] := CASE WHEN ${code}.draws() THEN '{}' ELSE ${code}.handed() END;
   _altered oid[] := '{}';
 BEGIN
   LOOP
     BEGIN
-      RETURN ARRAY(SELECT CASE WHEN name = ANY (_idle) THEN NULL WHEN name::regclass = ANY (_altered) THEN NULL
+      RETURN ARRAY(SELECT CASE WHEN name = ANY (_idle) OR name::regclass = ANY (_altered) THEN NULL
                                WHEN _exact THEN ${code}.place_of(name::regclass) ELSE pg_sequence_last_value(name::regclass) END
                    FROM unnest(${sequences}) name);
     EXCEPTION WHEN lock_not_available THEN

@@ -187,13 +187,6 @@ public record Changes(Session session, Names names) {
                 !shapeChanged || hasOnlyGainedPartitionsInAMove() ? Remedies.AMENDED_UNASKED : "run amend");
     }
 
-    public static Blocker ofAnUntoldDeploy(int amendment) {
-        return Blocker.of(
-                "schema_changed",
-                "the controllers have yet to hear of a deploy, which is amendment " + amendment,
-                Remedies.AMENDED_UNASKED);
-    }
-
     private boolean hasOnlyGainedPartitionsInAMove() {
         return Facts.areKept(session, names)
                 && session.hasSchema(names.move())

@@ -104,8 +104,6 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
                         .with("wasUnwatched", withLoads(template()).render("move/move_loads#was_unwatched"))
                         .render("move/move_loads#functions"),
                 StagingCopyCode.functions(template(), blueprint.keys().names(), move),
-                new DeployCode(blueprint, move)
-                        .functions(template().with("unitBytes", UNIT_BYTES).with("unitRecords", UNIT_RECORDS)),
                 template().with("hasRecordApi", !blueprint.isOfAGroup()).render("move/move_warming#functions"));
     }
 

@@ -15,7 +15,7 @@ import java.util.List;
 /** The functions that keep a move's two stores from giving out one number twice. */
 record SequenceCode(Blueprint blueprint, Move move) {
     /** How many values a ceiling is at least ahead: as many as PostgreSQL logs ahead, and skips after a crash. */
-    static final int MARGIN = 32;
+    private static final int MARGIN = 32;
 
     String functions() {
         Names names = blueprint.keys().names();

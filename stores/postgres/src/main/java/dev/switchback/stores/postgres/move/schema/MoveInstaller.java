@@ -1,6 +1,5 @@
 package dev.switchback.stores.postgres.move.schema;
 
-import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.orders.DatasetOrders;
@@ -174,15 +173,6 @@ public record MoveInstaller(DatasetShard datasetShard, Move move, LockAttempt at
         if (!installed.layout().equals(old.id()) || installed.expansion() != null) {
             throw Installer.restoredFromBefore(installed, old);
         }
-        Alteration.Deployed deployed = Alteration.of(move.amendment()).deployed();
-        if (deployed != null && installed.epoch().isAfter(Epoch.NONE)) {
-            throw new StoreException(
-                    StoreException.Kind.FAILED,
-                    "old_disk",
-                    "its disk is from before the move, which has had a deploy since; restore a later one, or make its tables"
-                            + " again as they are now, empty, and they are filled",
-                    null);
-        }
         if (old.holdsAGroup()) {
             new RowIndexes(datasetShard, move).build();
             new LostSequences(datasetShard, move).make(0);
@@ -197,8 +187,7 @@ public record MoveInstaller(DatasetShard datasetShard, Move move, LockAttempt at
             Keys keys = Keys.installed(session, datasetShard.names(), datasetShard.slicing());
             Blueprint blueprint = Blueprint.ofMove(session, move, keys, installed, old);
             if (!isKnown(blueprint.old().fields())
-                    || (CodeVersion.numberOf(move.amendment())
-                                    == Alteration.of(move.amendment()).lastDeploy()
+                    || (move.amendment() == null
                             && !RecordForm.rowDefinitions(blueprint)
                                     .equals(move.transplant().wholeRows()))) {
                 throw ProblemException.refused(
@@ -227,19 +216,12 @@ public record MoveInstaller(DatasetShard datasetShard, Move move, LockAttempt at
                     attempt,
                     move.transplant().guardOld() + "\n" + changedTriggers
                             + code.arm(blueprint)
-                            + (deployed == null ? "" : asAfter(deployed))
                             + code.seal()
                             + datasetShard.names().template().render("move/move_fences#take_over_fences")
                             + spent.setAside(session)
                             + "\n" + datasetShard.names().template().render("shard/shard#unlog_writers"));
             spent.empty(session);
         });
-    }
-
-    /** Tables that are filled afresh have missed nothing of a deploy. */
-    private String asAfter(Alteration.Deployed deployed) {
-        return new CodeVersion(CodeVersion.FORMAT, deployed.amendment(), false, false).statements(datasetShard.names())
-                + Moving.keeping(move.transplant(), datasetShard.names());
     }
 
     /** A disk from before the move has the fields that were planned, and then takes in the amendment as any shard does. */
@@ -276,9 +258,6 @@ public record MoveInstaller(DatasetShard datasetShard, Move move, LockAttempt at
             new Generator(blueprint).createFunctions(session);
             CodeSwap code = new CodeSwap(datasetShard.names());
             session.commit(code.activate(blueprint) + firstStamp().statements(datasetShard.names())
-                    + (Alteration.of(move.amendment()).deployed() == null
-                            ? ""
-                            : Moving.keeping(transplant, datasetShard.names()))
                     + KeptAmendment.statement(move, datasetShard.names()) + code.seal() + "\n"
                     + template.render("shard/shard#unlog_boot") + "\n" + template.render("shard/shard#unlog_writers"));
         }

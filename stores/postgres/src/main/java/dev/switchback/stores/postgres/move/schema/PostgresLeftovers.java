@@ -68,7 +68,7 @@ public record PostgresLeftovers(DatasetShard datasetShard, Predicate<Moving> isM
         }
     }
 
-    /** Says whether it did nothing because another step came between, such as the end of a deploy. */
+    /** Says whether it did nothing because another step came between. */
     private boolean isOvertakenInRemoving(Installed installed, LockAttempt attempt) {
         AtomicBoolean isOvertaken = new AtomicBoolean();
         Names names = datasetShard.names();

@@ -291,10 +291,8 @@ BEGIN
   RETURN (
     SELECT jsonb_build_object('layout', (SELECT layout FROM ${state}.state), 'old', ${isOld}, 'gaps', _gaps,
                               'latch', ${sqlName} || '.' || _latch, 'pass_digest', _pass_digest, 'gives_alibis', true, 'notes_notifying', true,
-                              'takes_deploys', to_regproc(${codeName} || '.begin_deploy') IS NOT NULL,
                               'fires_in_turns', CASE WHEN ${isOld} THEN false ELSE ${code}.may_fire_in_turns() END, 'links', jsonb_agg(l))
-    FROM (SELECT link, bool_and(authority) AND NOT EXISTS (TABLE ${move}.offered_deploy) AS open,
-                 bool_and(alone) AS alone, array_agg(epoch ORDER BY bucket) AS epochs
+    FROM (SELECT link, bool_and(authority) AS open, bool_and(alone) AS alone, array_agg(epoch ORDER BY bucket) AS epochs
           FROM ${code}.readable_fences GROUP BY link) l);
 END $switchback$;
 
