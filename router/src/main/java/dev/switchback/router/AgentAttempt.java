@@ -33,7 +33,6 @@ final class AgentAttempt implements Channel.Receiver {
     private final boolean search;
     private final boolean landing;
     private final boolean largeLanding;
-    private final boolean unlimited;
     private final Duration timeout;
     private final boolean impatient;
     private final Budget.Share share;
@@ -53,7 +52,6 @@ final class AgentAttempt implements Channel.Receiver {
         this.write = safety.writes();
         this.landing = safety == Safety.LANDING;
         this.largeLanding = safety == Safety.LARGE_LANDING;
-        this.unlimited = safety == Safety.LANDING_OF_PARTS;
         this.search = safety == Safety.SEARCH;
         this.timeout = timeout;
         this.impatient = impatient;
@@ -120,7 +118,7 @@ final class AgentAttempt implements Channel.Receiver {
     private void expireAfter(Duration left) {
         timer = link.all().vertx().setTimer(left.toMillis(), _ -> {
             Duration limit = search ? SearchRequest.ALL_RUNS_LIMIT.plus(timeout) : LARGE_LANDING_LIMIT;
-            if (unlimited || ((search || largeLanding) && System.nanoTime() - sentNanos < limit.toNanos())) {
+            if ((search || largeLanding) && System.nanoTime() - sentNanos < limit.toNanos()) {
                 awaitSlowStore();
             } else {
                 expire();

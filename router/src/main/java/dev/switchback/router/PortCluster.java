@@ -49,7 +49,6 @@ final class PortCluster implements PortFleet {
     @Override
     public CompletableFuture<DataReply> ask(PortRequest request) {
         Safety safety = switch (request.question()) {
-            case PortRequest.Land(var sealed) when sealed.earlierParts() > 0 -> Safety.LANDING_OF_PARTS;
             // A server holds a large transaction for longer.
             case PortRequest.Land(var sealed) ->
                 sealed.chars() > Channel.REQUEST_BYTES ? Safety.LARGE_LANDING : Safety.LANDING;

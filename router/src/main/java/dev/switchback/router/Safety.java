@@ -13,11 +13,9 @@ enum Safety {
     /** As a write, but any agent can tell what became of it. So it waits for a silent one only while its server would. */
     LANDING,
     /** As a write, but the old store may need far longer, so it waits while the agent is heard from. */
-    LARGE_LANDING,
-    /** The same for the last part of a transaction of any size, whose time only the agent limits. */
-    LANDING_OF_PARTS;
+    LARGE_LANDING;
 
     boolean writes() {
-        return this == WRITE || this == LANDING || this == LARGE_LANDING || this == LANDING_OF_PARTS;
+        return this == WRITE || this == LANDING || this == LARGE_LANDING;
     }
 }

@@ -42,7 +42,7 @@ final class Landing implements Entry.Sealed {
     private final PortFleet cluster;
     private final String dataset;
     private final int link;
-    private volatile Sealed transaction;
+    private final Sealed transaction;
     private final @Nullable String prepareAs;
     private volatile @Nullable String doubt;
 
@@ -62,16 +62,6 @@ final class Landing implements Entry.Sealed {
     static @Nullable Landing of(PortFleet cluster, String dataset, List<byte @Nullable []> row) {
         byte[] parcel = row.get(PARCEL);
         return parcel == null ? null : new Landing(cluster, dataset, row, parcel);
-    }
-
-    @Override
-    public boolean precedesOthers() {
-        return transaction.precedesOthers();
-    }
-
-    @Override
-    public void follow(int earlierParts) {
-        transaction = transaction.following(earlierParts);
     }
 
     @Override

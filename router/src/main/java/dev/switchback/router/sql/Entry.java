@@ -167,14 +167,6 @@ public interface Entry {
 
     /** A transaction of the new store's that waits for the old store's word. */
     interface Sealed {
-        /** Whether it is only a part of a large transaction, and nothing is sealed yet. Once it has landed, the seal gives the next. */
-        default boolean precedesOthers() {
-            return false;
-        }
-
-        /** Tells the last part how many have gone before it. */
-        default void follow(int earlierParts) {}
-
         /** The name under which it must be prepared before it lands, or null if it is held open. */
         @Nullable
         String prepareAs();

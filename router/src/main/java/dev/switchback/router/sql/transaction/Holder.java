@@ -46,9 +46,6 @@ final class Holder {
     /** The resolver takes a prepared transaction over once its holder has been silent for a second. */
     private static final Duration KEEP_PREPARED_AFTER = Duration.ofMillis(250);
 
-    private static final String PART_LOST =
-            "a part of the transaction did not reach the old store, so it was not committed";
-
     private final Loop loop;
     private final Transaction transaction;
     private final Upstream server;
@@ -86,7 +83,7 @@ final class Holder {
             } else if (violation != null) {
                 ending.refuse(violation);
             } else {
-                answered(seal, 0);
+                answered(seal);
             }
         });
     }
@@ -96,42 +93,14 @@ final class Holder {
                 transaction.entry.sealSql(transaction.work.mayHave(Effect.NOTIFICATION)), transaction.entry.sealPass());
     }
 
-    private void answered(Answer seal, int earlierParts) {
+    private void answered(Answer seal) {
         Diagnostic refusal = seal.failure();
         if (refusal != null) {
             // Its context could show the pass.
             ending.refuse(refusal.withoutContext());
             return;
         }
-        Entry.Sealed sealed = transaction.entry.sealed(seal.rows().getFirst());
-        if (sealed != null && sealed.precedesOthers()) {
-            sendPart(sealed, earlierParts);
-            return;
-        }
-        if (sealed != null && earlierParts > 0) {
-            sealed.follow(earlierParts);
-        }
-        sealed(sealed);
-    }
-
-    /** Nothing is sealed yet, so silence is a no like any other. */
-    private void sendPart(Entry.Sealed part, int earlierParts) {
-        loop.await(
-                part.land(),
-                verdict -> sent(verdict, earlierParts + 1),
-                _ -> sent(Optional.of(new SqlRefusal("40001", PART_LOST)), earlierParts));
-    }
-
-    private void sent(Optional<SqlRefusal> refusal, int parts) {
-        if (transaction.isGivenUp()) {
-            return;
-        }
-        if (refusal.isPresent()) {
-            ending.refuse(PortErrors.of(refusal.get()));
-        } else {
-            Answer next = askForSeal();
-            ending.afterStatements(() -> answered(next, parts));
-        }
+        sealed(transaction.entry.sealed(seal.rows().getFirst()));
     }
 
     private void sealed(Entry.@Nullable Sealed sealed) {

@@ -1,7 +1,5 @@
 package dev.switchback.stores.postgres;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.data.Seal;
 import dev.switchback.protocol.data.Sealed;
@@ -50,19 +48,6 @@ final class HeldSession implements AutoCloseable {
     /** Prepares it too, if the seal says so. */
     HeldSession seal() throws SQLException {
         run("SET CONSTRAINTS ALL IMMEDIATE");
-        int parts = 0;
-        while (sealOnce().sealed != null && sealed.precedesOthers()) {
-            assertThat(land()).isEqualTo(Verdict.Yes.CONFIRMED);
-            parts++;
-        }
-        if (parts > 0) {
-            sealed = sealed.following(parts);
-        }
-        return this;
-    }
-
-    /** Of a large transaction, that only takes the next part. */
-    HeldSession sealOnce() throws SQLException {
         try (Statement statement = connection.createStatement();
                 ResultSet row = statement.executeQuery(
                         NAMES.fill("SELECT * FROM ${sql}.seal(%s, '%s')").formatted(gaps, pass))) {

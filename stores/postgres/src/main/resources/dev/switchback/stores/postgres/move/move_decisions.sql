@@ -4,24 +4,6 @@
 -- name: functions
 CREATE TYPE ${code}.refusal AS (state text, reason text);
 
--- What precedes the storing of a transaction's items. Gives what held_loads must still say after that.
-CREATE FUNCTION ${code}.take_versions(_items ${code}.item[]) RETURNS text LANGUAGE plpgsql AS $switchback$
-DECLARE
-  _ignored text := ${code}.require_fit(_items);
-  _loads text;
-BEGIN
-  IF ${code}.owes() THEN
-    PERFORM ${code}.save_owed(ARRAY(SELECT key FROM unnest(_items)));
-  END IF;
-  IF ${code}.held_loads() IS NOT NULL THEN
-    _loads := ${code}.save_loaded(ARRAY(SELECT key FROM unnest(_items)));
-  END IF;
-  IF ${code}.set_versions(_items) < cardinality(_items) THEN
-    RAISE serialization_failure USING MESSAGE = 'the old store has a later write of one of its records';
-  END IF;
-  RETURN _loads;
-END $switchback$;
-
 -- Stores all of the items with their versions, which must be the higher ones, or says why it never will. Only one
 -- record may come with _cascades = 'always'.
 CREATE FUNCTION ${code}.store_whole(_link integer, _items ${code}.item[], _cascades text, _steps ${code}.step[])
@@ -41,7 +23,14 @@ BEGIN
   SELECT array_agg(key), array_agg(record) INTO _keys, _records FROM unnest(_items);
   FOREACH _replace IN ARRAY '{false, true}'::boolean[] LOOP
     BEGIN
-      _loads := ${code}.take_versions(_items);
+      _ignored := ${code}.require_fit(_items);
+      IF ${code}.owes() THEN
+        PERFORM ${code}.save_owed(_keys);
+      END IF;
+      _loads := CASE WHEN ${code}.held_loads() IS NOT NULL THEN ${code}.save_loaded(_keys) END;
+      IF ${code}.set_versions(_items) < cardinality(_items) THEN
+        RAISE serialization_failure USING MESSAGE = 'the old store has a later write of one of its records';
+      END IF;
       _ignored := CASE WHEN _cascades = 'always' AND NOT _replace THEN ${code}.store_one(_keys[1], _records[1])
                        ELSE ${code}.put(_keys, _records, _replace, _cascades, _steps) END;
       IF (${code}.held_loads())[1] IS DISTINCT FROM _loads THEN
@@ -84,11 +73,8 @@ BEGIN
     _ignored := ${code}.require_shareable(_lands => true);
   END IF;
   -- A lone routed write has no units. It changes no key, so a delete of its is never half of that.
-  IF _parcel.settled IS NULL THEN
-    _refusal := ${code}.store_whole(_link, _items, CASE WHEN _parcel.units IS NULL THEN 'always' ELSE 'alone' END, _steps);
-  ELSE
-    _refusal := ${code}.store_parts(_parcel);
-  END IF;
+  _refusal := ${code}.store_whole(_link, _items,
+                                  CASE WHEN _parcel.units IS NULL THEN 'always' ELSE 'alone' END, _steps);
   IF _refusal.reason IS NOT NULL THEN
     RETURN _refusal;
   END IF;
@@ -124,9 +110,6 @@ BEGIN
   -- It wrote no record, and only tells of its sequences. That needs no decision, since a note that stands alone does no harm.
   IF _xid OPERATOR(pg_catalog.=) 0 THEN
     _ignored := pg_catalog.concat(pg_catalog.set_config('lock_timeout', '500ms', true), ${code}.land_numbers(_link, _parcel), ${hearWarnings});
-    RETURN NULL;
-  ELSIF _xid OPERATOR(pg_catalog.<) 0 THEN
-    _ignored := pg_catalog.concat(pg_catalog.set_config('synchronous_commit', 'off', true), ${code}.keep_part(_parcel));
     RETURN NULL;
   END IF;
   IF (${landShort}) IS NOT TRUE THEN
@@ -171,8 +154,6 @@ DECLARE
 BEGIN
   IF _keys IS NULL THEN
     RAISE SQLSTATE 'SB503' USING MESSAGE = 'the old store no longer knows of that transaction';
-  ELSIF _keys = '{}' THEN
-    RAISE check_violation USING MESSAGE = 'it came in parts, and only a readmit can bring it back';
   END IF;
   RETURN ${code}.pack(_link, _keys, NULL);
 END $switchback$;
@@ -184,7 +165,4 @@ BEGIN
   DELETE FROM ${move}.decisions
   WHERE ctid = ANY (ARRAY(SELECT ctid FROM ${move}.decisions
     WHERE link = _link AND place <= _marked FOR UPDATE SKIP LOCKED));
-  IF ${isGroup} THEN
-    PERFORM ${code}.forget_stale_parts();
-  END IF;
 END $switchback$;

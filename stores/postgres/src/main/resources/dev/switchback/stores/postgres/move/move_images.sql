@@ -127,6 +127,20 @@ BEGIN
   RETURN _taken;
 END $switchback$;
 
+-- It spares an everyday seal the question below. A write that has left an image has also counted its bytes.
+-- The server's count outlasts a RESET ALL.
+CREATE FUNCTION ${code}.may_be_large() RETURNS boolean
+RETURN current_setting('switchback.captured', true) = 'on'
+    OR pg_stat_get_xact_tuples_inserted((${codeName} || '.steps')::regclass) > ${unitRecords}
+    OR ((nullif(current_setting(${progress}, true), '')::${code}.progress).bytes < 100 * ${unitRecords}) IS NOT TRUE;
+
+-- Before take_steps, which holds every image in one value.
+CREATE FUNCTION ${code}.require_portable_steps(_own bigint) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  PERFORM ${code}.require_portable(ARRAY(SELECT ROW(k.*)::${code}.key FROM (
+    SELECT DISTINCT k1, k2 FROM ${code}.steps WHERE xid = _own AND step >= 0 LIMIT ${unitRecords} + 1) k));
+END $switchback$;
+
 -- The statement that makes one kind of change to a table, from the keys $1 and the rows $2. It counts the records that
 -- it has stored, or gives null if one reads otherwise than it came. The planner expects one row, as in group_plans.sql.
 CREATE FUNCTION ${code}.storing_images(_m ${code}.member, _change text) RETURNS text LANGUAGE plpgsql STABLE AS $switchback$

@@ -91,27 +91,6 @@ BEGIN
   RETURN CASE WHEN pg_has_role(session_user, current_user, 'MEMBER') THEN nullif(current_setting(${keysBeingPut}, true), '') END;
 END $switchback$;
 
--- _before is from before the storing. The other arguments are store_watched's.
-CREATE FUNCTION ${code}.require_no_action(_before ${code}.tie[], _tables regclass[], _replace boolean, _cascades text)
-RETURNS void LANGUAGE plpgsql AS $switchback$
-DECLARE
-  _tie text;
-BEGIN
-  SELECT label INTO _tie FROM ${code}.written_since(_before, _tables)
-  WHERE acts_on_delete AND parent_lost AND child_changed AND (_replace OR _cascades = 'never' OR _cascades = 'alone' AND parent_gained);
-  IF FOUND THEN
-    RAISE restrict_violation USING MESSAGE = format('storing it would set off the ON DELETE action of %s', _tie);
-  END IF;
-END $switchback$;
-
--- For a write that has changed a key. _deletes is what noticed_deletes may say.
-CREATE FUNCTION ${code}.require_no_more_deletes(_deletes numeric) RETURNS void LANGUAGE plpgsql STRICT AS $switchback$
-BEGIN
-  IF ${code}.noticed_deletes() <> _deletes THEN
-    RAISE restrict_violation USING MESSAGE = 'it changes a row''s key, which a trigger that stays, or a column that the move lacks, would take for a delete';
-  END IF;
-END $switchback$;
-
 -- No UPDATE can swap unique values or set an identity column, so with _replace the rows go first. _cascades says when a delete action in
 -- another table stands: 'always', 'never', or 'alone', which is if nothing was inserted, for a delete may be half of a changed key.
 -- _tables are those of the records, or null if no other table is tied to them.
@@ -122,8 +101,16 @@ DECLARE
   _before ${code}.tie[] := CASE WHEN _tables IS NOT NULL THEN ${code}.ties(_tables) END;
   _ignored text := concat(CASE WHEN _replace THEN ${code}.store_exactly(_keys, '{}') END,
                           ${code}.store_exactly(_keys, _records));
+  _tie text;
 BEGIN
-  _ignored := CASE WHEN _tables IS NOT NULL THEN ${code}.require_no_action(_before, _tables, _replace, _cascades) END;
+  IF _tables IS NULL THEN
+    RETURN;
+  END IF;
+  SELECT label INTO _tie FROM ${code}.written_since(_before, _tables)
+  WHERE acts_on_delete AND parent_lost AND child_changed AND (_replace OR _cascades = 'never' OR _cascades = 'alone' AND parent_gained);
+  IF FOUND THEN
+    RAISE restrict_violation USING MESSAGE = format('storing it would set off the ON DELETE action of %s', _tie);
+  END IF;
 END $switchback$;
 
 -- Stores the records, by way of the steps, and reads them back. Within these records an action may do anything, since the reading back
@@ -173,7 +160,9 @@ BEGIN
     _ignored := ${code}.store_watched(_keys, _records, _replace, _cascades, _tied);
   END IF;
   _ignored := set_config(${updated}, '', true);
-  _ignored := ${code}.require_no_more_deletes(_deletes);
+  IF (CASE WHEN _rekeyed THEN ${code}.noticed_deletes() END) <> _deletes THEN
+    RAISE restrict_violation USING MESSAGE = 'it changes a row''s key, which a trigger that stays, or a column that the move lacks, would take for a delete';
+  END IF;
   _ignored := ${code}.fire_now('ALL');
   _ignored := concat(set_config(${keysBeingPut}, '', true), CASE WHEN _parks THEN set_config(${parking}, '', true) END);
   _ignored := ${code}.require_same(_keys, _records, ${code}.load_old(_keys));

@@ -81,11 +81,7 @@ DECLARE
   _ignored text;
 BEGIN
   IF _being_put IS NOT NULL THEN
-    -- No setting could list the records of move_parts.sql. They are those whose versions this transaction has written.
-    IF (CASE _being_put WHEN 'versioned' THEN EXISTS (
-          SELECT FROM unnest(_keys) k
-          WHERE (SELECT ${code}.is_own_row(xmin) FROM ${state}.versions t WHERE ${versionMatches}) IS NOT TRUE)
-        ELSE EXISTS (SELECT unnest(_keys) EXCEPT SELECT unnest(nullif(_being_put, 'versioned')::${code}.key[])) END) THEN
+    IF EXISTS (SELECT unnest(_keys) EXCEPT SELECT unnest(_being_put::${code}.key[])) THEN
       -- store_mending catches the keys, which must reach no log.
       RAISE restrict_violation USING MESSAGE = 'a foreign key''s action or a trigger would change another record, in one store only',
         DATATYPE = CASE WHEN current_setting(${parking}, true) = 'on' THEN _keys::text ELSE '' END;

@@ -262,7 +262,6 @@ DECLARE
   _links integer[];
   _packed ${code}.parcel;
   _taken ${code}.taken_steps;
-  _sealed ${code}.sealing;
   _wrote_own_tables boolean := false;
   _is_apart boolean := true;
   _prepares boolean;
@@ -273,22 +272,12 @@ BEGIN
     _links := ARRAY[current_setting(${writtenLink})::integer];
   ELSIF (CASE WHEN current_setting('transaction_read_only')::boolean THEN ${code}.has_written() ELSE _own IS NOT NULL END) THEN
     IF ${isGroup} THEN
-      -- An agent's own transaction goes whole or not at all.
-      IF coalesce(current_setting(${held}, true), '') = '' AND ${code}.may_be_large() THEN
-        _taken := ${code}.take_part(_own);
-      END IF;
-      IF _taken.keys IS NULL THEN
-        _taken := ${code}.take_steps(_own);
-      END IF;
+      _ignored := CASE WHEN ${code}.may_be_large() THEN ${code}.require_portable_steps(_own) END;
+      _taken := ${code}.take_steps(_own);
       _keys := _taken.keys;
       _steps := _taken.steps;
       _packed := _taken.packed;
       _links := '{0}';
-      IF _packed.settled IS NOT NULL THEN
-        IF NOT (_packed.settled::${code}.part_label).is_last THEN
-          RETURN ${code}.sealing_of_part(_packed);
-        END IF;
-      END IF;
     ELSE
       WITH taken AS (DELETE FROM ${code}.steps t WHERE t.xid = _own RETURNING t.*)
       SELECT array_agg(ROW(${keyOfK})::${code}.key ORDER BY ${keyOfK}) FILTER (WHERE step = 0),
@@ -304,8 +293,7 @@ BEGIN
   ELSIF coalesce(_lone, '') = '' THEN
     -- To measure a few records is to read them, so those are measured once they are packed.
     _ignored := concat(${code}.keep_to_link(_links[1]), ${code}.keep_to_link(_links[cardinality(_links)]),
-                       CASE WHEN cardinality(_keys) > CASE WHEN ${isGroup} AND coalesce(current_setting(${held}, true), '') = '' THEN ${unitRecords} ELSE 16 END
-                            THEN ${code}.require_portable(_keys) END,
+                       CASE WHEN cardinality(_keys) > 16 AND NOT ${isGroup} THEN ${code}.require_portable(_keys) END,
                        ${code}.close_guard());
   END IF;
   _ignored := CASE WHEN ${movesWhole} THEN ${code}.require_no_large_object() END;
@@ -320,11 +308,7 @@ BEGIN
   END IF;
   _ignored := CASE WHEN octet_length(_packed.records) > ${unitBytes} THEN ${code}.require_portable(_keys) END;
   _packed.sequences := coalesce(_numbers, _packed.sequences);
-  _sealed := ${code}.seal_packed(_links[1], _packed, _steps, _prepares, _is_apart, _gaps);
-  IF _packed.settled IS NOT NULL THEN
-    PERFORM ${code}.end_parts(_own);
-  END IF;
-  RETURN _sealed;
+  RETURN ${code}.seal_packed(_links[1], _packed, _steps, _prepares, _is_apart, _gaps);
 END $switchback$;
 
 -- An agent's last statement. A lone write that has packed itself has also pinned the session's settings.

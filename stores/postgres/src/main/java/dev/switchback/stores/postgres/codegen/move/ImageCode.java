@@ -15,14 +15,9 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
-/** Fills in move_images.sql, the short way of a group's writes, and move_parts.sql, that of its largest. */
+/** Fills in move_images.sql, the short way of a group's writes. */
 record ImageCode(Blueprint blueprint, Move move) {
     private static final String FILE = "move/move_images#";
-
-    /** A part ends at either. It passes a router and an agent as text, several times over. */
-    private static final int PART_RECORDS = 5_000;
-
-    private static final int PART_BYTES = 512 << 10;
 
     String functions(SqlTemplate given) {
         SqlTemplate template = LatePosts.added(given, given.get("code"), given.get("move"), "v")
@@ -38,12 +33,7 @@ record ImageCode(Blueprint blueprint, Move move) {
                 + plans.writtenOut(
                         template,
                         "store_images_at(jsonb[], text[], text, _branch integer, OUT _stored bigint)",
-                        FILE + "storing")
-                + "\n"
-                + template.with("partRecords", PART_RECORDS)
-                        .with("partBytes", PART_BYTES)
-                        .with("part", template.render("move/move_parts#part"))
-                        .render("move/move_parts#functions");
+                        FILE + "storing");
     }
 
     private static String packing(SqlTemplate template, String entries) {

@@ -25,19 +25,24 @@ import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Sql;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.List;
+import java.util.Locale;
 
 /** Fills in the templates of a move's functions. */
 public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
 
     static final String IN_LINK = " AND link = _link";
 
-    /** The most of a transaction of the new store that travels in one parcel. A group's goes in parts beyond that, and any other is refused. */
+    /** The most that one transaction may write in the new store until contract, since it travels in one parcel. */
     private static final int UNIT_RECORDS = 20_000;
 
     private static final int UNIT_BYTES = 16 << 20;
 
-    public static final String LIMITS =
-            "From cutover until contract the schema may not change, so roll back for that, and cut over again.";
+    public static final String LIMITS = String.format(
+            Locale.ROOT,
+            "From cutover until contract the schema may not change, and a transaction may write or truncate %,d rows of %d MB in all,"
+                    + " so roll back for those, and cut over again. Other SQL waits while a large one is carried over.",
+            UNIT_RECORDS,
+            UNIT_BYTES >> 20);
 
     /** The most entries of the old store's outbox that travel together. More go by a deposit. */
     private static final int TIED_ENTRIES = 2_000;

@@ -22,11 +22,6 @@ public final class PostgresDecisions implements Decisions {
     private static final String UNCONFIRMED =
             "a foreign key or trigger wrote a dataset that is moving, whose new store has not confirmed that";
 
-    private static final Duration FOR_THE_LAST_PART = Duration.ofSeconds(20);
-
-    /** Some ten times what a table with a few indexes takes. */
-    private static final Duration FOR_EACH_PART = Duration.ofSeconds(5);
-
     private final DatasetShard datasetShard;
     private final int link;
     private final String land;
@@ -75,9 +70,6 @@ public final class PostgresDecisions implements Decisions {
         byte[] parcel = parcelOf(transaction);
         // These are the clients' writes, and the old store serves none of its own meanwhile.
         try (Session session = datasetShard.server().foreground()) {
-            if (transaction.earlierParts() > 0) {
-                session.awaitRepliesFor(FOR_THE_LAST_PART.plus(FOR_EACH_PART.multipliedBy(transaction.earlierParts())));
-            }
             Verdict verdict = session.query(
                             land, PostgresDecisions::ofLanding, link, seal.run().value(), seal.transaction(), parcel)
                     .getFirst();

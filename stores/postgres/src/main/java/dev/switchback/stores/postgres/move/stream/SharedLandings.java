@@ -46,8 +46,7 @@ public final class SharedLandings {
 
     /** As {@link dev.switchback.stores.api.Decisions#land}. */
     public Verdict land(Sealed transaction) {
-        if (transaction.seal().transaction() <= 0
-                || transaction.earlierParts() > 0
+        if (transaction.seal().transaction() == 0
                 || transaction.chars() > MOST_CHARS
                 || System.nanoTime() - sharesFromNanos < 0) {
             return alone.apply(transaction);

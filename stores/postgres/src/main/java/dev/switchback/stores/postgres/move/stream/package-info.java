@@ -16,10 +16,6 @@
  *       with no key; a key's action; and any error, as from swapped unique values.
  * </ul>
  *
- * <p>After cutover, a group's transaction of over 20,000 rows or 16 MB goes as its net effect, in parts of 512 kB that
- * the old store only keeps. The last part's landing stores them all in one transaction. If its holder is then lost, a
- * readmit brings it back. Any other dataset's transaction of that size is refused.
- *
  * <h2>Triggers</h2>
  *
  * <ul>
