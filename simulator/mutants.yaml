@@ -53,18 +53,6 @@
   text: 'NOT IN (TABLE held));'
   replacement: 'IS NOT NULL);'
   test: stores/postgres postgres/MoveTest#aCopyThatIsHeldNeverLandsOverALaterWrite
-- name: move-preload
-  rule: A preloaded chunk lands only before every courier's record
-  file: postgres/move/move_preload.sql
-  text: "IF ${code}.versions_between(_link, _after, _upto) <> '{}' THEN"
-  replacement: 'IF false THEN'
-  test: stores/postgres postgres/PreloadTest#aLateChunkBringsNoDeletedRecordBack
-- name: preload-digest
-  rule: A preloaded chunk counts as verified only if its digests agree
-  file: postgres/move/move_preload.sql
-  text: 'AND _digest = (SELECT digest'
-  replacement: 'AND 0 <> (SELECT digest'
-  test: stores/postgres postgres/PreloadTest#itsComparisonFindsARowThatWasThereBefore
 - name: tombstones
   rule: A tombstone stops the copy too
   file: postgres/move/move_plain_layout.sql

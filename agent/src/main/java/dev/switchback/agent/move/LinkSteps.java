@@ -1,7 +1,6 @@
 package dev.switchback.agent.move;
 
 import dev.switchback.agent.move.copy.LoadCarrier;
-import dev.switchback.agent.move.copy.Preload;
 import dev.switchback.agent.move.recovery.Arbiter;
 import dev.switchback.agent.move.recovery.LinkSweep;
 import dev.switchback.agent.move.recovery.Reconciler;
@@ -56,7 +55,6 @@ final class LinkSteps {
     private final Runnable requireIndexesFollowed;
     private final ViewRefreshes refreshes;
     private final UncarriedRows uncarriedRows;
-    private final Preload preload;
 
     LinkSteps(
             StorePair ends,
@@ -64,9 +62,7 @@ final class LinkSteps {
             LockAttempt attempt,
             Runnable requireIndexesFollowed,
             ViewRefreshes refreshes,
-            UncarriedRows uncarriedRows,
-            Preload preload) {
-        this.preload = preload;
+            UncarriedRows uncarriedRows) {
         this.uncarriedRows = uncarriedRows;
         this.refreshes = refreshes;
         this.requireIndexesFollowed = requireIndexesFollowed;
@@ -202,9 +198,7 @@ final class LinkSteps {
         Epoch detach = Ordered.move(dataset).detachedAt();
         if (detach == null && !before.suspended() && before.valid() && before.alone()) {
             // The new store has never been its mirror, so there is nothing to reconcile, and no need to close.
-            if (preload.goesFirst(dataset, beginReadmitOfNew(attempt))) {
-                return;
-            }
+            beginReadmitOfNew(attempt);
             next.fences().endReadmit(epoch, before);
             ends.both().forEach(end -> end.side().warmCourier());
             old.fences().attach(epoch, attempt);

@@ -4,7 +4,6 @@ import static dev.switchback.agent.move.stream.Ordered.stage;
 
 import dev.switchback.agent.move.copy.LinkMirror;
 import dev.switchback.agent.move.copy.PlainChunks;
-import dev.switchback.agent.move.copy.Preload;
 import dev.switchback.agent.move.recovery.CatchUp;
 import dev.switchback.agent.move.recovery.DetachedStore;
 import dev.switchback.agent.move.recovery.LinkVitals;
@@ -18,7 +17,6 @@ import dev.switchback.agent.move.stream.LinkMarks;
 import dev.switchback.agent.move.stream.LinkSequences;
 import dev.switchback.agent.move.stream.Lookout;
 import dev.switchback.agent.move.stream.StorePair;
-import dev.switchback.agent.worker.Preloading;
 import dev.switchback.agent.worker.ShardOrLink;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
@@ -51,7 +49,6 @@ public final class LinkWork implements ShardOrLink {
     private final StorePair ends;
     private final Runnable requireIndexesFollowed;
     private final LinkMirror mirror;
-    private final Preload preload;
     private final LinkMarks marks;
     private final ViewRefreshes refreshes;
     private final UncarriedRows uncarriedRows;
@@ -76,9 +73,7 @@ public final class LinkWork implements ShardOrLink {
         this.name = orders.name() + "@" + ends.old().name() + "→" + ends.next().name();
         this.ends = ends;
         this.requireIndexesFollowed = requireIndexesFollowed;
-        PlainChunks plain = new PlainChunks(ends, orders.slicing().linksPerShard(), newSideOfLink);
-        mirror = new LinkMirror(ends, plain);
-        preload = new Preload(ends, plain, mirror);
+        mirror = new LinkMirror(ends, new PlainChunks(ends, orders.slicing().linksPerShard(), newSideOfLink));
         marks = new LinkMarks(ends);
         newDisk = new NewDisk(ends.next());
         oldSilence = new OldSilence(() -> ends.old().side().shard().ping());
@@ -135,12 +130,10 @@ public final class LinkWork implements ShardOrLink {
     @Override
     public boolean isBehind(Sighting seen, DatasetOrders orders) {
         ShardOrders own = orders.shards().get(ends.link());
-        // A store that has come back without the move's structures gives no look, and only a step can mend that.
-        boolean awaitsPreload = seen.look().isPresent() && preload.isUnderWay(orders);
         return oldReturn.isDue(seen, orders)
                 || (own.suspension()
                         ? catchUp.isBehind(seen, own)
-                        : !awaitsPreload && new LinkDuties(orders, ends.link(), seen).callsForSteps());
+                        : new LinkDuties(orders, ends.link(), seen).callsForSteps());
     }
 
     @Override
@@ -151,7 +144,7 @@ public final class LinkWork implements ShardOrLink {
         if (orders.shards().get(ends.link()).suspension()) {
             catchUp.run(orders, attempt);
         } else {
-            new LinkSteps(ends, orders, attempt, requireIndexesFollowed, refreshes, uncarriedRows, preload).run();
+            new LinkSteps(ends, orders, attempt, requireIndexesFollowed, refreshes, uncarriedRows).run();
         }
     }
 
@@ -219,16 +212,6 @@ public final class LinkWork implements ShardOrLink {
     @Override
     public Mirror mirror() {
         return mirror;
-    }
-
-    @Override
-    public Optional<Preloading> preloading(DatasetOrders orders) {
-        return preload.isUnderWay(orders) ? Optional.of(preload) : Optional.empty();
-    }
-
-    @Override
-    public boolean isCatchingUp() {
-        return mirror.isCatchingUp();
     }
 
     /** Plain SQL runs on the old store. */

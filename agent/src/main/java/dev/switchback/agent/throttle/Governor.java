@@ -52,19 +52,12 @@ public final class Governor {
      * How a shard's writes have just fared.
      *
      * @param rise the median write, over what it is at rest
-     * @param leastStreams what its kind of work is given in any case
      * @param mostStreams what is left of its window's slow writes affords no more
      * @param swamped its writes cannot tell what the work does to them, so one stream is all that is safe
      * @param amidNoise they miss the target with no work too, and show no queue
      */
     record Sample(
-            double pressure,
-            double rise,
-            double leastStreams,
-            double mostStreams,
-            double p90Millis,
-            boolean swamped,
-            boolean amidNoise) {}
+            double pressure, double rise, double mostStreams, double p90Millis, boolean swamped, boolean amidNoise) {}
 
     /** The right to run one chunk. Each waiter has its own signal, so that a turn wakes one thread. */
     static final class Turn {
@@ -119,18 +112,16 @@ public final class Governor {
                 seats.stream().mapToDouble(each -> each.rise).average().orElse(1));
         seat.level.steer(
                 Math.min(sample.pressure(), sample.rise() / usualRise) / OWN_TOLERANCE,
-                Math.max(sample.leastStreams(), sample.amidNoise() ? floor.streams(shards) / shards : 0),
+                sample.amidNoise() ? floor.streams(shards) / shards : 0,
                 sample.swamped() ? Math.min(1, sample.mostStreams()) : sample.mostStreams());
         seat.p90Millis = sample.p90Millis();
         samples.add(sample);
         if (samples.size() >= seats.size()) {
             double mean =
                     samples.stream().mapToDouble(Sample::pressure).average().orElseThrow();
-            double least =
-                    samples.stream().mapToDouble(Sample::leastStreams).max().orElseThrow();
             level.steer(
                     mean,
-                    Math.max(least, holdsForMost(Sample::amidNoise) ? floor.streams(shards) : 0),
+                    holdsForMost(Sample::amidNoise) ? floor.streams(shards) : 0,
                     holdsForMost(Sample::swamped) ? 1 : (double) Pace.STREAMS * seats.size());
             samples.clear();
         }

@@ -36,7 +36,6 @@ final class Judge {
     private final Writes before;
     private final Writes calm;
     private double lastPressure;
-    private double leastStreams;
     private SlowWriteBudget budget;
     private final AtomicLong workNanos = new AtomicLong();
     private long observedNanos = beganNanos;
@@ -54,8 +53,7 @@ final class Judge {
     }
 
     /** Other work causes other stalls: verification makes no WAL files. */
-    synchronized void beginOtherWork(Pace.Work work) {
-        leastStreams = work.leastStreams();
+    synchronized void beginOtherWork() {
         budget = new SlowWriteBudget(calm);
         beganNanos = System.nanoTime();
         budgetedNanos = beganNanos;
@@ -136,8 +134,7 @@ final class Judge {
                 new Governor.Sample(
                         Math.min(pressure, mostBelieved),
                         latest.riseOver(aim.restingMillis()),
-                        leastStreams,
-                        lags ? 0 : Math.max(affordable, leastStreams),
+                        lags ? 0 : affordable,
                         latest.percentileMillis(90),
                         swamped,
                         noisy && !baseline.mayBeAQueue(lately.percentileMillis(50), aim.targetMillis())));

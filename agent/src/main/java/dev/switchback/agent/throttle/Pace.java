@@ -33,10 +33,6 @@ public final class Pace {
         COPY(0.5, 32),
         /** A write meets it only in the new store. */
         COPY_BETWEEN_STORES(0.9, 32),
-        /** No write meets it. */
-        PRELOAD(2, 32),
-        /** It is short, and begins with the mirror, whose cost and cold start would be laid to it. */
-        CATCH_UP(0.9, 32),
         VERIFY(1, 32),
         /** A larger batch is a little cheaper, but keeps several of the index's threads and the agent's collector busy. */
         INDEX(1.75, 200);
@@ -47,11 +43,6 @@ public final class Pace {
         Work(double partOfTarget, int smallestChunk) {
             this.partOfTarget = partOfTarget;
             this.smallestChunk = smallestChunk;
-        }
-
-        /** What the agent gives it however slow the writes are. */
-        double leastStreams() {
-            return this == CATCH_UP ? 1 : 0;
         }
     }
 

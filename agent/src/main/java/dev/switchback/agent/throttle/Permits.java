@@ -65,7 +65,7 @@ public final class Permits {
         Judge last = lastJudge;
         Judge judge = last != null && governor.hasJustLeft(last.seat()) ? last : new Judge(latency, calmWrites());
         lastJudge = judge;
-        judge.beginOtherWork(work);
+        judge.beginOtherWork();
         governor.join(judge.seat());
         Stint begun = new Stint(work, judge);
         stint = begun;

@@ -88,16 +88,6 @@ public interface ShardOrLink extends Sessions {
 
     Mirror mirror();
 
-    /** Present while the orders' step waits for one. {@link #isBehind} is false meanwhile. */
-    default Optional<Preloading> preloading(DatasetOrders orders) {
-        return Optional.empty();
-    }
-
-    /** Whether the copy that has just been divided only brings a preload up to date. */
-    default boolean isCatchingUp() {
-        return false;
-    }
-
     Duration probe();
 
     /** Work that goes on beside the steps, a turn at a time. {@code waiting} takes what holds it up. */

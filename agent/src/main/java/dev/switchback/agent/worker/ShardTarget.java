@@ -328,9 +328,7 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
 
     private boolean isAllWell(Sighting seen, DatasetOrders current) {
         return seen.look()
-                        .filter(look -> look.facts().admitted() && !look.outdated())
-                        .filter(look -> isMirroring(look.facts())
-                                || shard.preloading(current).isPresent())
+                        .filter(look -> look.facts().admitted() && isMirroring(look.facts()) && !look.outdated())
                         .map(look -> look.facts().mirror())
                         .filter(mirrored -> mirrored.faults().isEmpty())
                         .isPresent()
@@ -386,7 +384,6 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
                 worker.patiently(applying, wanted, attempt -> {
                     shard.apply(current, attempt);
                     noteIfMirroringBegan(seen, current.migration());
-                    shard.preloading(current).ifPresent(_ -> loops.looked());
                 });
             } finally {
                 adopting = false;
@@ -432,11 +429,7 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
             }
             return;
         }
-        if (look == null || facts == null || !isWanted(facts.layout())) {
-            return;
-        }
-        if (!isMirroring(look.facts())) {
-            preload(current, facts.layout());
+        if (look == null || facts == null || !isWanted(facts.layout()) || !isMirroring(look.facts())) {
             return;
         }
         BooleanSupplier wanted =
@@ -444,8 +437,7 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
         if (!facts.copied()) {
             mirror.divide();
             worker.patiently(filling, wanted, attempt -> mirror.beginRound(current, attempt));
-            Pace.Work betweenStores = shard.isCatchingUp() ? Pace.Work.CATCH_UP : Pace.Work.COPY_BETWEEN_STORES;
-            Pace.Work work = look.facts().move() == null ? Pace.Work.COPY : betweenStores;
+            Pace.Work work = look.facts().move() == null ? Pace.Work.COPY : Pace.Work.COPY_BETWEEN_STORES;
             // Verification follows the copy, while the pages are in memory and the copy waits for the log's disk.
             IntUnaryOperator follower = size -> leavesVerificationForTheBuild(migration) ? 0 : mirror.verify(size);
             streams.run(name(), work, filling.following(mirror::copy), follower, wanted);
@@ -468,26 +460,6 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
             return;
         }
         awaitFreshLook();
-    }
-
-    private void preload(DatasetOrders current, LayoutId layout) throws InterruptedException {
-        Preloading preloading = shard.preloading(current).orElse(null);
-        if (preloading == null) {
-            return;
-        }
-        Asked asked = asked();
-        BooleanSupplier wanted = () -> isWanted(layout)
-                && asked().equals(asked)
-                && shard.preloading(orders).isPresent();
-        worker.patiently(filling, wanted, attempt -> preloading.begin(current, attempt));
-        streams.run(name(), Pace.Work.PRELOAD, filling.following(preloading::load), wanted);
-        if (wanted.getAsBoolean() && preloading.endIfDone()) {
-            // The step goes on, and the indexes are built beside the rest of the copy.
-            justAttached.set(true);
-            loops.looked();
-        } else {
-            awaitFreshLook();
-        }
     }
 
     /** With no verification, whose round needs what that look reads. */

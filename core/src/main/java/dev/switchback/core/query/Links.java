@@ -5,7 +5,6 @@ import dev.switchback.core.state.Intent;
 import dev.switchback.core.state.Migration;
 import dev.switchback.core.state.ShardRecord;
 import dev.switchback.protocol.Blocker;
-import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.ShardFacts;
 import dev.switchback.protocol.spec.WhenDown;
 import java.util.List;
@@ -86,18 +85,6 @@ public final class Links {
 
     public static String oneCopy(Dataset dataset) {
         return "each write has one copy, in store " + dataset.store().name();
-    }
-
-    /** Whether the link's new store has been built, and has never been its mirror. */
-    public static boolean awaitsItsMirror(Dataset dataset, ShardRecord link) {
-        ShardFacts facts = link.seen().facts();
-        return dataset.moving()
-                && dataset.isIn(MigrationOrders.Stage.MIRRORING)
-                && dataset.running().move().detachedAt() == null
-                && !isSuspended(link)
-                && facts != null
-                && facts.move() != null
-                && facts.move().alone();
     }
 
     public static boolean isSuspended(ShardRecord link) {

@@ -135,12 +135,6 @@ public final class MigrationStanding {
                     : List.of();
         }
         List<String> notes = new ArrayList<>(MoveSuspensions.notes(dataset));
-        List<String> unattached = dataset.namesOf(link -> Links.awaitsItsMirror(dataset, link));
-        if (!unattached.isEmpty()) {
-            notes.add("on " + ShardBlockers.names(unattached) + ", " + Links.oneCopy(dataset)
-                    + ", until store " + migration.plan().store()
-                    + " is attached; that waits for the preload, unless you pause the copy or give it a --max-rate");
-        }
         MoveSuspensions.possibleLoss(state, dataset).ifPresent(notes::add);
         RollbackGate.blockers(dataset).forEach(difference -> notes.add("a rollback would be refused: " + difference));
         if (!unwrappedWriters().isEmpty()) {

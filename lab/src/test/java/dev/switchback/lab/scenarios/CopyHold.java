@@ -1,7 +1,6 @@
 package dev.switchback.lab.scenarios;
 
 import dev.switchback.lab.data.DirectShards;
-import java.util.function.BooleanSupplier;
 
 /** The copy's hold point on one shard: until this is closed, each chunk stops between its read and its claim. */
 final class CopyHold implements AutoCloseable {
@@ -19,20 +18,6 @@ final class CopyHold implements AutoCloseable {
                 "SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND NOT granted AND classid = " + HOLD_LOCKS;
         Scenario.await(
                 "a chunk has read its records", () -> !session.texts(waiters).isEmpty());
-    }
-
-    /** A held chunk keeps the locks that another link's steps need on this server. So one that is in their way is cancelled, and comes again. */
-    void awaitBesideOtherLinks(String what, BooleanSupplier condition) {
-        String cancel = """
-                SELECT pg_cancel_backend(pid) FROM pg_locks WHERE locktype = 'advisory' AND NOT granted AND classid = %d
-                  AND pid IN (SELECT unnest(pg_blocking_pids(pid)) FROM pg_stat_activity)""".formatted(HOLD_LOCKS);
-        Scenario.await(what, () -> {
-            boolean holds = condition.getAsBoolean();
-            if (!holds) {
-                session.run(cancel);
-            }
-            return holds;
-        });
     }
 
     @Override

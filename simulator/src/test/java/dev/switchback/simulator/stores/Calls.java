@@ -28,9 +28,8 @@ public final class Calls {
                     if (method.getReturnType() == Fences.Notice.class) {
                         return (Fences.Notice) () -> {};
                     }
-                    // No simulated transaction or rule spans links, no write passes the triggers, and no table is
-                    // large.
-                    if (Set.of("siblings", "loads", "preloads").contains(method.getName())) {
+                    // No simulated transaction or rule spans links, and no write passes the triggers.
+                    if (Set.of("siblings", "loads").contains(method.getName())) {
                         return Optional.empty();
                     }
                     // They reach no server. Folding changes no answer, so the stores in memory do without.

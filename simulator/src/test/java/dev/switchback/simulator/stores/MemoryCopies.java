@@ -5,14 +5,12 @@ import static dev.switchback.simulator.stores.MemoryRanges.id;
 import dev.switchback.stores.api.Copies;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.PlainRows;
-import dev.switchback.stores.api.Preloads;
 import dev.switchback.stores.api.Ranges.Chunk;
 import dev.switchback.stores.api.Ranges.Pass;
 import dev.switchback.stores.api.Ranges.Range;
 import dev.switchback.stores.api.Ranges.Survey;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -29,12 +27,6 @@ record MemoryCopies(MemorySide side) implements Copies {
     @Override
     public PlainRows plainRows() {
         return new MemoryPlainRows(side);
-    }
-
-    /** Its few records would never be preloaded. */
-    @Override
-    public Optional<Preloads> preloads() {
-        return Optional.empty();
     }
 
     @Override

@@ -32,7 +32,7 @@ record ChunkDiff(StorePair ends, Epoch readmit, MigrationOrders.@Nullable Repair
     private static final int RECORDS_AT_ONCE = 500;
 
     /** Each one that fails again costs the link's writers about a millisecond. */
-    static final int MISFITS_AT_ONCE = 10;
+    private static final int MISFITS_AT_ONCE = 10;
 
     private static final String BEHIND = "one store lacks a write";
 

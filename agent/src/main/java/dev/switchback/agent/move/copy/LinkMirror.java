@@ -21,7 +21,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a link's new store from empty to verified. */
@@ -29,9 +28,6 @@ public final class LinkMirror implements Mirror {
 
     private static final Duration FIRST_POLL = Duration.ofMillis(20);
     private static final int POLLS = 10;
-
-    /** Any more are left to the link's usual retries. */
-    private static final int MISFITS_OF_A_CATCH_UP = 1_000;
 
     private final StorePair ends;
     private final Contents old;
@@ -43,8 +39,6 @@ public final class LinkMirror implements Mirror {
     private volatile MigrationOrders.@Nullable RepairSource repair;
     private volatile long round;
     private volatile boolean goesPlain;
-    private volatile PreloadCatchUp catchUp;
-    private volatile boolean mayHaveMetStaleRows;
 
     public LinkMirror(StorePair ends, PlainChunks plain) {
         this.plain = plain;
@@ -52,8 +46,7 @@ public final class LinkMirror implements Mirror {
         this.old = ends.old().contents();
         this.next = ends.next().contents();
         this.ranges = ends.next().ranges();
-        this.copying = new Pass(Ranges.Pass.COPY, this::dueForCopy, this::copyChunk);
-        this.catchUp = PreloadCatchUp.none(ends);
+        this.copying = new Pass(Ranges.Pass.COPY, this::due, this::copyChunk);
         this.verifying = new Pass(Ranges.Pass.VERIFY, this::due, this::compareChunk);
     }
 
@@ -73,12 +66,8 @@ public final class LinkMirror implements Mirror {
                 || !new LinkMarks(ends).mark()) {
             throw StoreException.notReady("the mirror is not attached");
         }
-        List<Ranges.Range> unfinished = ranges.unfinished(Ranges.Pass.COPY);
-        catchUp = unfinished.isEmpty() || !plain.areAllowed() ? PreloadCatchUp.none(ends) : PreloadCatchUp.of(ends);
-        mayHaveMetStaleRows |= isCatchingUp();
-        // A preload leaves the last range with no end.
-        if (!unfinished.isEmpty() && unfinished.getLast().upto() != null) {
-            awaitOthers(() -> !isCatchingUp() && isInOthersHands(Ranges.Pass.COPY));
+        if (!ranges.unfinished(Ranges.Pass.COPY).isEmpty()) {
+            awaitOthers(() -> isInOthersHands(Ranges.Pass.COPY));
             return;
         }
         Ranges.Survey survey = ends.old().side().copies().survey();
@@ -89,19 +78,7 @@ public final class LinkMirror implements Mirror {
 
     @Override
     public int copy(int size) {
-        int passed = catchUp.run(size);
-        return passed != NOTHING_FREE ? passed : copying.run(size);
-    }
-
-    public boolean isCatchingUp() {
-        return catchUp.hasRanges();
-    }
-
-    /** A catch-up takes the keys that were inserted meanwhile along, and leaves any larger rest to the next turn. */
-    private List<Ranges.Range> dueForCopy(Ranges.Pass pass) {
-        List<Ranges.Range> rest =
-                due(pass).stream().filter(range -> !catchUp.covers(range)).toList();
-        return isCatchingUp() && rest.size() > 1 ? List.of() : rest;
+        return copying.run(size);
     }
 
     private List<Ranges.Range> due(Ranges.Pass pass) {
@@ -132,7 +109,7 @@ public final class LinkMirror implements Mirror {
     }
 
     /** For about a second. The worker follows each call with a look, which costs far more than these questions. */
-    static void awaitOthers(BooleanSupplier areAtWork) {
+    private static void awaitOthers(BooleanSupplier areAtWork) {
         for (int poll = 1; poll <= POLLS && areAtWork.getAsBoolean(); poll++) {
             LockSupport.parkNanos(FIRST_POLL.toNanos() * poll);
         }
@@ -179,13 +156,6 @@ public final class LinkMirror implements Mirror {
     @Override
     public void finishRound() {
         awaitOthers(() -> isInOthersHands(Ranges.Pass.VERIFY));
-        if (mayHaveMetStaleRows) {
-            // A record may only have wanted a unique value that a preloaded row had yet to give up.
-            next.misfitsAfter(null, MISFITS_OF_A_CATCH_UP).stream()
-                    .gather(Gatherers.windowFixed(ChunkDiff.MISFITS_AT_ONCE))
-                    .forEach(ends::retryMisfits);
-            mayHaveMetStaleRows = false;
-        }
         ranges.finishRound();
     }
 

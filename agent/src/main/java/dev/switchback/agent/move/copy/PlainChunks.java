@@ -7,14 +7,12 @@ import dev.switchback.stores.api.Contents.Digest;
 import dev.switchback.stores.api.PlainRows;
 import dev.switchback.stores.api.PlainRows.Outcome;
 import dev.switchback.stores.api.PlainRows.Share;
-import dev.switchback.stores.api.Preloads;
 import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.api.Ranges.Range;
 import dev.switchback.stores.api.Side;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,20 +27,9 @@ public final class PlainChunks {
         boolean note(Range range, Digest chunk, boolean agree);
     }
 
-    private interface Reader {
-        List<Share> read(Range range, int size, List<Integer> links);
-    }
-
-    private interface Storer {
-        Outcome store(Side into, Range range, Share share);
-    }
-
     private final int link;
-    private final Side oldSide;
-    private final Side newSide;
     private final PlainRows old;
     private final PlainRows next;
-    private final Companions preloading;
     private final Companions copying;
     private final Companions verifying;
 
@@ -51,11 +38,8 @@ public final class PlainChunks {
         int first = link - link % linksPerShard;
         List<Integer> links =
                 IntStream.range(first, first + linksPerShard).boxed().toList();
-        this.oldSide = ends.old().side();
-        this.newSide = ends.next().side();
-        this.old = rowsOf(oldSide);
-        this.next = rowsOf(newSide);
-        this.preloading = new Companions(Ranges.Pass.PRELOAD, link, ends.next().ranges(), links, newSideOf);
+        this.old = ends.old().side().copies().plainRows();
+        this.next = ends.next().side().copies().plainRows();
         this.copying = new Companions(Ranges.Pass.COPY, link, ends.next().ranges(), links, newSideOf);
         this.verifying = new Companions(Ranges.Pass.VERIFY, link, ends.next().ranges(), links, newSideOf);
     }
@@ -74,67 +58,37 @@ public final class PlainChunks {
     }
 
     private Companions companionsIn(Ranges.Pass pass) {
-        return switch (pass) {
-            case PRELOAD -> preloading;
-            case COPY -> copying;
-            case VERIFY -> verifying;
-        };
-    }
-
-    Optional<Pass.Reach> copy(Range range, int size, Pass.Work asRecords) {
-        return carry(
-                copying,
-                range,
-                size,
-                old::copyOut,
-                (into, theirs, share) -> rowsOf(into).copyIn(theirs, share),
-                asRecords);
-    }
-
-    /** Only the copy can judge records one by one, so it gets the rest of a range in which a chunk is declined. */
-    Optional<Pass.Reach> preload(Range range, int size, String basis) {
-        return carry(
-                preloading,
-                range,
-                size,
-                preloadsOf(oldSide)::read,
-                (into, theirs, share) -> preloadsOf(into).store(theirs, share, basis),
-                (declined, _) -> {
-                    preloadsOf(newSide).giveUp(declined);
-                    return Optional.empty();
-                });
+        return pass == Ranges.Pass.COPY ? copying : verifying;
     }
 
     /** Counts its companions' records too, since the throttle must. */
-    private Optional<Pass.Reach> carry(
-            Companions pass, Range range, int size, Reader reader, Storer storer, Pass.Work ifDeclined) {
-        List<Companion> companions = pass.in(range).orElse(null);
+    Optional<Pass.Reach> copy(Range range, int size, Pass.Work asRecords) {
+        List<Companion> companions = copying.in(range).orElse(null);
         if (companions == null) {
             return Optional.empty();
         }
-        List<Share> shares = reader.read(range, sizeForEach(size, companions), links(companions));
-        Outcome outcome = deliver(shares, link, share -> storer.store(newSide, range, share));
+        List<Share> shares = old.copyOut(range, sizeForEach(size, companions), links(companions));
+        Outcome outcome = deliver(shares, link, next, range);
         if (outcome != Outcome.STORED) {
-            return outcome == Outcome.DECLINED ? ifDeclined.chunk(range, size) : Optional.empty();
+            return outcome == Outcome.DECLINED ? asRecords.chunk(range, size) : Optional.empty();
         }
         Pass.Reach reach = new Pass.Reach(
                 shares.getFirst().ends(),
                 shares.stream().mapToInt(share -> share.versions().size()).sum());
-        pass.bring(
+        copying.bring(
                 companions,
                 range,
                 reach.ends(),
                 reach.records(),
-                each -> deliver(shares, each.link(), share -> storer.store(each.side(), each.range(), share))
-                        == Outcome.STORED);
+                each -> deliver(shares, each.link(), rowsOf(each), each.range()) == Outcome.STORED);
         return Optional.of(reach);
     }
 
-    private static Outcome deliver(List<Share> shares, int link, Function<Share, Outcome> storing) {
+    private static Outcome deliver(List<Share> shares, int link, PlainRows into, Range range) {
         return shares.stream()
                 .filter(share -> share.link() == link)
                 .findFirst()
-                .map(storing)
+                .map(share -> into.copyIn(range, share))
                 .orElse(Outcome.DECLINED);
     }
 
@@ -152,7 +106,7 @@ public final class PlainChunks {
         // Before any closer look, during which writes would outdate their digests.
         verifying.bring(companions, range, reach.ends(), reach.records(), each -> {
             Digest theirs = digests.get(links.indexOf(each.link()));
-            return agrees(rowsOf(each.side()), each.link(), range, theirs)
+            return agrees(rowsOf(each), each.link(), range, theirs)
                     && each.side().ranges().noteVerified(each.range(), theirs, Map.of());
         });
         return reach.onlyIf(judge.note(range, own, agree));
@@ -165,12 +119,8 @@ public final class PlainChunks {
         return value != null && value.equals(ofOld.value());
     }
 
-    private static PlainRows rowsOf(Side side) {
-        return side.copies().plainRows();
-    }
-
-    private static Preloads preloadsOf(Side side) {
-        return side.copies().preloads().orElseThrow();
+    private static PlainRows rowsOf(Companion companion) {
+        return companion.side().copies().plainRows();
     }
 
     private List<Integer> links(List<Companion> companions) {

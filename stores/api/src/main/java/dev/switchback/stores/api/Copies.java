@@ -1,7 +1,5 @@
 package dev.switchback.stores.api;
 
-import java.util.Optional;
-
 /** A link's copy: out of the old store and into the new one, a chunk at a time. */
 public interface Copies {
 
@@ -9,9 +7,6 @@ public interface Copies {
     Ranges.Survey survey();
 
     PlainRows plainRows();
-
-    /** Empty if this kind of store is only filled once it is attached. */
-    Optional<Preloads> preloads();
 
     Ranges.Chunk copyOut(Ranges.Range range, int size);
 

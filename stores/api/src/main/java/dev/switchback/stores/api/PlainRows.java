@@ -15,18 +15,8 @@ public interface PlainRows {
      *
      * @param versions all that a chunk's parcel has but the records
      * @param columns in the store's own notation
-     * @param digest of the same rows in the same snapshot, if they were read for a preload and have one
      */
-    record Share(
-            int link,
-            @Nullable List<String> ends,
-            Parcel versions,
-            List<ByteBuffer> columns,
-            @Nullable Long digest) {
-        public Share(int link, @Nullable List<String> ends, Parcel versions, List<ByteBuffer> columns) {
-            this(link, ends, versions, columns, null);
-        }
-
+    record Share(int link, @Nullable List<String> ends, Parcel versions, List<ByteBuffer> columns) {
         public long bytes() {
             return versions.chars()
                     + columns.stream().mapToLong(ByteBuffer::remaining).sum();

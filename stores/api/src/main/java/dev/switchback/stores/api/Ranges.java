@@ -13,10 +13,8 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Ranges {
 
-    /** The passes whose progress the new store keeps. */
+    /** The two passes whose progress the new store keeps. */
     enum Pass {
-        /** Only a link whose store has {@link Preloads} is asked for it. */
-        PRELOAD,
         COPY,
         VERIFY
     }
@@ -55,10 +53,10 @@ public interface Ranges {
     /** A parcel, and the keys that it answers for. */
     record Packed(List<List<String>> keys, Parcel parcel) {}
 
-    /** Does nothing if a readmit has come since {@code readmit}. If it has ranges, it only gives a preload's last one an end. */
+    /** Does nothing if it has ranges, or a readmit has come since {@code readmit}. */
     void divide(Epoch readmit, Survey survey);
 
-    /** None while a readmit is under way, but for the preload. */
+    /** None while a readmit is under way. */
     List<Range> unfinished(Pass pass);
 
     /** In the new store: whether the link's copy has finished. */

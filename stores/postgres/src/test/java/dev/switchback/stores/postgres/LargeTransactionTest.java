@@ -5,7 +5,6 @@ import static dev.switchback.stores.postgres.GroupTest.served;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.switchback.protocol.data.Verdict;
 import dev.switchback.stores.api.Deposit;
 import dev.switchback.stores.api.Outbox;
 import java.sql.Connection;

@@ -191,17 +191,6 @@ final class MoveRig implements AutoCloseable {
 
     /** Attaches the mirror, and leaves the copy paused. */
     MoveRig start(JsonNode to, int shards, Placement placement) throws SQLException {
-        return beginStart(to, shards, placement).readmit().awaitRoutes();
-    }
-
-    /** From the next orders on. */
-    MoveRig unpaused() {
-        paused = false;
-        return this;
-    }
-
-    /** The agent then builds both sides, and waits for the first {@link #readmit}. */
-    MoveRig beginStart(JsonNode to, int shards, Placement placement) throws SQLException {
         while (next.size() < shards) {
             next.add(Database.newStore());
         }
@@ -223,7 +212,8 @@ final class MoveRig implements AutoCloseable {
         shapedAt = nextEpoch();
         added = layout.successor(LayoutId.addedAt(shapedAt), plan);
         stage = MigrationOrders.Stage.MIRRORING;
-        return raise();
+        raise();
+        return readmit().awaitRoutes();
     }
 
     /** Goes on without the new store, until {@link #attachAgain}. */

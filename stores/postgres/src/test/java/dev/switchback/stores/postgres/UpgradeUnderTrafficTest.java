@@ -19,9 +19,7 @@ class UpgradeUnderTrafficTest {
 
     private static final String AS_OF_THAT_RELEASE = """
             ALTER TABLE ${move}.links DROP given_up_at CASCADE;
-            ALTER TABLE ${move}.ranges DROP loaded_to CASCADE, DROP loaded CASCADE, DROP loaded_under CASCADE, DROP agreed_in CASCADE;
-            ALTER TABLE ${move}.move DROP indexed CASCADE;
-            DROP TABLE ${move}.preloaded, ${move}.drawing, ${state}.type_numbers CASCADE;
+            DROP TABLE ${move}.drawing, ${state}.type_numbers CASCADE;
             DO $$ BEGIN
               EXECUTE (SELECT 'DROP SEQUENCE ' || string_agg(oid::regclass::text, ', ') || ' CASCADE' FROM pg_class
                        WHERE relnamespace = ${moveName}::regnamespace AND relkind = 'S'

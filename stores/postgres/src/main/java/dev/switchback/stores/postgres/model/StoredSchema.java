@@ -58,7 +58,7 @@ public record StoredSchema(String name, String formatTable, List<List<String>> u
 
     private static final List<String> TO_MOVE_5 = List.of(
             // One step a line, in the order in which they run.
-            MOVE_COLUMNS, "move_5_preload");
+            MOVE_COLUMNS);
 
     public static StoredSchema ofShard(Names names) {
         return new StoredSchema(names.state(), "state", List.of(TO_SHARD_2, TO_SHARD_3, TO_SHARD_4));

@@ -27,7 +27,6 @@ import dev.switchback.stores.postgres.catalog.ExtensionRows;
 import dev.switchback.stores.postgres.catalog.Preparing;
 import dev.switchback.stores.postgres.catalog.WholeDatabase;
 import dev.switchback.stores.postgres.codegen.drift.Facts;
-import dev.switchback.stores.postgres.codegen.move.PreloadCode;
 import dev.switchback.stores.postgres.codegen.record.Keyless;
 import dev.switchback.stores.postgres.jdbc.CommitMode;
 import dev.switchback.stores.postgres.jdbc.Server;
@@ -362,48 +361,22 @@ public record PostgresSide(
     private boolean buildForAll() {
         SqlTemplate template =
                 datasetShard.names().template().with("layout", move.layout().id());
-        boolean isCopied;
         try (Session session = datasetShard.server().background()) {
-            isCopied = session.isTrue(template.render("move/move_ranges#all_copied"));
-            if (!isCopied && !session.isTrue(PreloadCode.render(template, "all_loaded"))) {
+            if (!session.isTrue(template.render("move/move_ranges#all_copied"))) {
                 return false;
             }
-        }
-        if (!isCopied) {
-            buildBesideTheCatchUp(template);
-            return false;
         }
         return Builder.alone(datasetShard.server(), datasetShard.names(), session -> {
             if (!session.isTrue(template.fill("SELECT NOT built AND layout = ${layout} FROM ${move}.move"))) {
                 return "";
             }
             move.transplant().indexes().forEach(index -> Builder.build(session, index));
-            if (!session.isTrue(PreloadCode.render(template, "is_indexed"))) {
-                analyze(session);
-            }
+            List<String> tables =
+                    Installed.read(session, datasetShard.names()).orElseThrow().tables();
+            session.execute("ANALYZE " + String.join(", ", tables));
             return Facts.agreeOnBuiltIndexes(session, datasetShard.names())
                     + template.fill("UPDATE ${move}.move SET built = true WHERE layout = ${layout};");
         });
-    }
-
-    /** The materialized views, which follow the indexes in that list, must wait for the latest rows. */
-    private void buildBesideTheCatchUp(SqlTemplate template) {
-        Builder.alone(datasetShard.server(), datasetShard.names(), session -> {
-            if (session.isTrue(PreloadCode.render(template, "is_indexed"))) {
-                return "";
-            }
-            move.transplant().indexes().stream()
-                    .takeWhile(index -> index.create().startsWith("CREATE INDEX CONCURRENTLY"))
-                    .forEach(index -> Builder.build(session, index));
-            analyze(session);
-            return PreloadCode.render(template, "note_indexed");
-        });
-    }
-
-    private void analyze(Session session) {
-        List<String> tables =
-                Installed.read(session, datasetShard.names()).orElseThrow().tables();
-        session.execute("ANALYZE " + String.join(", ", tables));
     }
 
     @Override

@@ -64,9 +64,8 @@ BEGIN
 END $switchback$;
 
 -- Gives a row for each column of each link, and then one with each link's parcel, which has the form for its records.
--- For a preload it takes the links that are served _alone, and adds their digests.
-CREATE FUNCTION ${code}.plain_out(_links integer[], _from text[], _range_end text[], _size integer, _alone boolean DEFAULT false)
-RETURNS TABLE (link integer, packed bytea, ends text[], parcel ${code}.parcel, digest bigint)
+CREATE FUNCTION ${code}.plain_out(_links integer[], _from text[], _range_end text[], _size integer)
+RETURNS TABLE (link integer, packed bytea, ends text[], parcel ${code}.parcel)
 LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' SET enable_sort = off AS $switchback$
 #variable_conflict use_column
 <<given>>
@@ -80,7 +79,6 @@ DECLARE
   _counts integer[];
   _records integer;
   _bytes bigint := 0;
-  _digests bigint[];
 BEGIN
   FOR link, _records, packed IN
 ${packedColumns}
@@ -94,15 +92,11 @@ ${packedColumns}
   END LOOP;
   packed := NULL;
   ends := _ends;
-  IF _alone THEN
-    _digests := ARRAY(SELECT d.digest FROM ${code}.plain_digests(_links, _from, _ends, 0) d);
-  END IF;
   FOREACH link IN ARRAY _links LOOP
-    parcel := ${code}.parcel_of_chunk(link, _after, _upto, _alone);
+    parcel := ${code}.parcel_of_chunk(link, _after, _upto);
     CONTINUE WHEN parcel.stamps IS NULL;
     parcel.size := coalesce(_counts[link], 0);
     parcel.records := ${code}.plain_form();
-    digest := _digests[array_position(_links, link)];
     RETURN NEXT;
   END LOOP;
 EXCEPTION WHEN program_limit_exceeded THEN

@@ -58,23 +58,19 @@ END $switchback$;
 CREATE FUNCTION ${code}.divide(_link integer, _epoch bigint, _records bigint, _bounds json) RETURNS void LANGUAGE plpgsql ${pinned} AS $switchback$
 BEGIN
   PERFORM FROM ${move}.links WHERE link = _link AND readmit = _epoch FOR NO KEY UPDATE;
-  IF NOT FOUND THEN
-    RETURN;
-  ELSIF EXISTS (SELECT FROM ${move}.ranges WHERE link = _link) THEN
-    PERFORM ${code}.bound_last_range(_link, _bounds);
+  IF NOT FOUND OR EXISTS (SELECT FROM ${move}.ranges WHERE link = _link) THEN
     RETURN;
   END IF;
 ${divide}
 END $switchback$;
 
--- All of a chunk's parcel but its records, or null unless the link is open: with a mirror, or _alone. Only the records
--- that have been written since adoption have version rows, here and in the new store.
-CREATE FUNCTION ${code}.parcel_of_chunk(_link integer, _after ${code}.key, _upto ${code}.key, _alone boolean DEFAULT false,
-                                        OUT parcel ${code}.parcel)
+-- All of a chunk's parcel but its records, or null unless the link is open with a mirror. Only the records that have
+-- been written since adoption have version rows, here and in the new store.
+CREATE FUNCTION ${code}.parcel_of_chunk(_link integer, _after ${code}.key, _upto ${code}.key, OUT parcel ${code}.parcel)
 LANGUAGE plpgsql STABLE AS $switchback$
 #variable_conflict use_column
 DECLARE
-  _stamps bigint[] := ARRAY(SELECT stamp FROM ${code}.valid_fences WHERE link = _link AND authority AND alone = _alone ORDER BY bucket);
+  _stamps bigint[] := ARRAY(SELECT stamp FROM ${code}.valid_fences WHERE link = _link AND authority AND NOT alone ORDER BY bucket);
 BEGIN
   IF cardinality(_stamps) = ${buckets} THEN
     SELECT 0, _stamps || ${code}.amendment()::bigint, coalesce(array_agg(key), '{}'), array_agg(epoch), array_agg(counter)
@@ -143,7 +139,6 @@ BEGIN
                       SELECT ROW(r.*)::${code}.record FROM unnest(_records) r WHERE (${keyOfR}) NOT IN (TABLE held));
   END IF;
   _expected := cardinality(_held) + cardinality(_versions);
-  PERFORM ${code}.drop_preloaded(_link, _range, _after, _upto, _held, _passed);
 
   -- A hold point: whoever has this lock stops the copy between its read and its write.
   PERFORM set_config('lock_timeout', '1min', true), pg_advisory_xact_lock_shared(${holdLock}), set_config('lock_timeout', '10ms', true);
@@ -406,16 +401,9 @@ CREATE FUNCTION ${code}.behind_on(_link integer, _epoch bigint, _parcel ${code}.
 LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' AS $switchback$
 BEGIN
   PERFORM ${code}.require_reconciling(_link, _epoch);
-  RETURN QUERY SELECT * FROM ${code}.lacking_among(_link, _parcel.keys, _parcel.epochs, _parcel.counters);
-END $switchback$;
-
--- The records of which this store has neither that version nor a later one.
-CREATE FUNCTION ${code}.lacking_among(_link integer, _keys text, _epochs text, _counters text) RETURNS SETOF text[]
-LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' AS $switchback$
-BEGIN
   RETURN QUERY
     SELECT ${code}.parts_of(ROW(${keyOfK})::${code}.key)
-    FROM unnest(_keys::${code}.key[], _epochs::bigint[], _counters::bigint[]) k(${keyNames}, epoch, counter)
+    FROM unnest(_parcel.keys::${code}.key[], _parcel.epochs::bigint[], _parcel.counters::bigint[]) k(${keyNames}, epoch, counter)
     WHERE NOT EXISTS (SELECT FROM ${state}.versions t WHERE ${versionMatches} AND (t.epoch, t.counter) >= (k.epoch, k.counter) OFFSET 0)
       AND NOT ${code}.is_spent(ROW(${keyOfK}), k.epoch, k.counter) AND ${linkOfK} = _link;
 END $switchback$;

@@ -45,7 +45,7 @@ END $switchback$;
 
 CREATE FUNCTION ${code}.has_copied(k ${code}.key) RETURNS boolean LANGUAGE plpgsql STABLE AS $switchback$
 BEGIN
-  RETURN (SELECT bool_and(copied OR (upto IS NOT NULL AND k > ${code}.key_of(upto)) OR (coalesce(copied_to, after) IS NOT NULL AND k <= ${code}.key_of(coalesce(copied_to, after))))
+  RETURN (SELECT bool_and(copied OR k > ${code}.key_of(upto) OR (coalesce(copied_to, after) IS NOT NULL AND k <= ${code}.key_of(coalesce(copied_to, after))))
           FROM ${move}.ranges WHERE link = ${linkOfK}) IS TRUE;
 END $switchback$;
 

@@ -30,7 +30,7 @@ import java.util.Locale;
 /** Fills in the templates of a move's functions. */
 public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
 
-    static final String IN_LINK = " AND link = _link";
+    private static final String IN_LINK = " AND link = _link";
 
     /** The most that one transaction may write in the new store until contract, since it travels in one parcel. */
     private static final int UNIT_RECORDS = 20_000;
@@ -227,7 +227,6 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
                         "fieldsAsText", Sql.list(blueprint.old().fields(), field -> field.quoted() + " text"))
                 .render("move/move_unread#functions");
         return unread + "\n" + plain.functions() + "\n" + template.render("move/move_ranges#functions") + "\n"
-                + PreloadCode.functions(template, keys, move, plain.applies()) + "\n"
                 + template.render("move/move_tombstones#functions")
                 + "\n" + template.render("move/move_journal#functions")
                 + "\n" + template.render("move/move_lookout#functions")

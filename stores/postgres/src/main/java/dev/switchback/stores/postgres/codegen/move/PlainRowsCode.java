@@ -57,7 +57,7 @@ public record PlainRowsCode(Blueprint blueprint, Move move, RecordCode records, 
                 : "RAISE data_exception";
     }
 
-    boolean applies() {
+    private boolean applies() {
         return records.form().exact()
                 && (blueprint.old().adopted() || isOneTableWhole(blueprint.old().layout()))
                 && blueprint.tables().stream()

@@ -2,14 +2,12 @@ package dev.switchback.stores.postgres.move.copy;
 
 import dev.switchback.stores.api.Copies;
 import dev.switchback.stores.api.PlainRows;
-import dev.switchback.stores.api.Preloads;
 import dev.switchback.stores.api.Ranges.Chunk;
 import dev.switchback.stores.api.Ranges.Range;
 import dev.switchback.stores.api.Ranges.Survey;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.move.stream.LinkCalls;
 import dev.switchback.stores.postgres.shard.DatasetShard;
-import java.util.Optional;
 
 /** Calls the functions of move_ranges.sql. */
 public record PostgresCopies(DatasetShard datasetShard, int link) implements Copies {
@@ -23,11 +21,6 @@ public record PostgresCopies(DatasetShard datasetShard, int link) implements Cop
     @Override
     public PlainRows plainRows() {
         return new PostgresPlainRows(calls());
-    }
-
-    @Override
-    public Optional<Preloads> preloads() {
-        return Optional.of(new PostgresPreloads(calls()));
     }
 
     @Override

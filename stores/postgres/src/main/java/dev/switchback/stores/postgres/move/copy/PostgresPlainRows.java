@@ -18,7 +18,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -35,28 +34,22 @@ record PostgresPlainRows(LinkCalls calls) implements PlainRows {
 
     @Override
     public List<Share> copyOut(Range range, int size, List<Integer> links) {
-        return copyOut(range, size, links, false);
-    }
-
-    List<Share> copyOut(Range range, int size, List<Integer> links, boolean toPreload) {
         return ByteBudget.read(
                 allowed -> {
                     if (allowed < PlainRowsCode.MOST_BYTES) {
                         throw new ByteBudget.Exceeded(PlainRowsCode.MOST_BYTES);
                     }
-                    return unlessDeclined(() -> read(range, size, links, toPreload), List.<Share>of());
+                    return unlessDeclined(() -> read(range, size, links), List.<Share>of());
                 },
                 shares -> shares.stream().mapToLong(Share::bytes).sum());
     }
 
-    /** An earlier release's function has no digests. */
-    private List<Share> read(Range range, int size, List<Integer> links, boolean toPreload) {
+    private List<Share> read(Range range, int size, List<Integer> links) {
         Map<Integer, List<ByteBuffer>> columns = new HashMap<>();
         return calls
                 .call(
-                        "SELECT link, packed, ends, " + (toPreload ? "digest, " : "NULL::bigint, ") + Parcels.COLUMNS
-                                + " FROM ${code}.plain_out(?::text[]::integer[], ?::text[], ?::text[], ?"
-                                + (toPreload ? ", true)" : ")"),
+                        "SELECT link, packed, ends, " + Parcels.COLUMNS
+                                + " FROM ${code}.plain_out(?::text[]::integer[], ?::text[], ?::text[], ?)",
                         row -> gather(row, columns),
                         links,
                         range.from(),
@@ -73,8 +66,7 @@ record PostgresPlainRows(LinkCalls calls) implements PlainRows {
         byte[] packed = row.getBytes(2);
         List<ByteBuffer> own = columns.computeIfAbsent(link, _ -> new ArrayList<>());
         if (packed == null) {
-            return Optional.of(
-                    new Share(link, Parcels.texts(row, 3), Parcels.read(row, 5), own, row.getObject(4, Long.class)));
+            return Optional.of(new Share(link, Parcels.texts(row, 3), Parcels.read(row, 4), own));
         }
         own.add(ByteBuffer.wrap(packed));
         return Optional.empty();
@@ -82,18 +74,19 @@ record PostgresPlainRows(LinkCalls calls) implements PlainRows {
 
     @Override
     public Outcome copyIn(Range range, Share share) {
-        return outcomeOf(() -> calls.ask(
-                "copy_in(?, ?, ?::text[], ?::text[], " + Parcels.ARGUMENT + ", ?::${code}.column_values[])",
-                calls.link(),
-                range.id(),
-                range.from(),
-                share.ends(),
-                share.versions(),
-                new BinaryArray(share.columns())));
-    }
-
-    static Outcome outcomeOf(BooleanSupplier stores) {
-        return unlessDeclined(() -> stores.getAsBoolean() ? Outcome.STORED : Outcome.MOVED_ON, Outcome.DECLINED);
+        return unlessDeclined(
+                () -> calls.ask(
+                                "copy_in(?, ?, ?::text[], ?::text[], " + Parcels.ARGUMENT
+                                        + ", ?::${code}.column_values[])",
+                                calls.link(),
+                                range.id(),
+                                range.from(),
+                                share.ends(),
+                                share.versions(),
+                                new BinaryArray(share.columns()))
+                        ? Outcome.STORED
+                        : Outcome.MOVED_ON,
+                Outcome.DECLINED);
     }
 
     private static <T> T unlessDeclined(Supplier<T> call, T otherwise) {

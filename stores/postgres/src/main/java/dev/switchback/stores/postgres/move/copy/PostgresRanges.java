@@ -21,9 +21,6 @@ public record PostgresRanges(DatasetShard datasetShard, int link) implements Ran
 
     @Override
     public List<Range> unfinished(Pass pass) {
-        if (pass == Pass.PRELOAD) {
-            return new PostgresPreloads(calls()).unfinished();
-        }
         try (Session session = calls().session()) {
             return session.records(
                     PassCode.ofLink(datasetShard.names().template(), link).unfinished(pass), Range.class);
