@@ -332,13 +332,7 @@ components:
       type: object
       oneOf:
         - required: [verb, migration]
-          properties: {verb: {enum: [pause, resume, accept_disks, verify, contract, leave_old_store]}, migration: {type: string}}
-        - required: [verb, migration]
-          properties:
-            verb: {enum: [approve]}
-            migration: {type: string}
-            end_window: {type: boolean, description: Contract need not wait for the rest of the window.}
-            without_old_store: {type: boolean, description: A move's contract may do without the old shards that are out of reach now.}
+          properties: {verb: {enum: [pause, resume, accept_disks, verify, approve, contract, leave_old_store]}, migration: {type: string}}
         - required: [verb, migration]
           properties:
             verb: {enum: [throttle]}

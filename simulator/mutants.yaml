@@ -355,8 +355,8 @@
 - name: gate-unused
   rule: Contract needs the old layout to be out of use
   file: gates/Gates.java
-  text: 'oldLayoutInUse(subject, Links.from(subject.dataset(), givenUp).negate())'
-  replacement: 'List.of()'
+  text: 'blockers.addAll(oldLayoutInUse(subject));'
+  replacement: ''
   test: core GatesTest#contractHeedsWhatTheStoresSayAfterTheApproval
 
 # Controllers

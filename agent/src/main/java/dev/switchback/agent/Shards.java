@@ -3,8 +3,6 @@ package dev.switchback.agent;
 import dev.switchback.agent.index.IndexConfirmer;
 import dev.switchback.agent.index.ServedIndexes;
 import dev.switchback.agent.move.LinkWork;
-import dev.switchback.agent.move.LoneLink;
-import dev.switchback.agent.move.LoneTraffic;
 import dev.switchback.agent.move.stream.ChorePace;
 import dev.switchback.agent.move.stream.End;
 import dev.switchback.agent.move.stream.LinkTraffic;
@@ -78,7 +76,7 @@ final class Shards implements AutoCloseable {
 
     /**
      * What the objects for a shard were made from. A dataset that is adopted again may have other shards or keys, and a
-     * detach, or a contract that gives old shards up, starts afresh so that nothing waits behind a call to the dead store.
+     * detach starts afresh so that nothing waits behind a call to the dead store.
      */
     private record Shape(
             StoreSpec store,
@@ -87,15 +85,13 @@ final class Shards implements AutoCloseable {
             @Nullable StoreSpec target,
             @Nullable LayoutId move,
             boolean detached,
-            @Nullable Epoch detachedAt,
-            List<Integer> givenUp) {
+            @Nullable Epoch detachedAt) {
 
         static Shape of(DatasetOrders dataset) {
             MigrationOrders migration = dataset.migration();
             MoveOrders move = migration == null ? null : migration.move();
             return migration == null || move == null
-                    ? new Shape(
-                            dataset.store(), dataset.slicing(), dataset.shapedAt(), null, null, false, null, List.of())
+                    ? new Shape(dataset.store(), dataset.slicing(), dataset.shapedAt(), null, null, false, null)
                     : new Shape(
                             dataset.store(),
                             dataset.slicing(),
@@ -103,8 +99,7 @@ final class Shards implements AutoCloseable {
                             move.store(),
                             migration.layout().id(),
                             migration.stage() == MigrationOrders.Stage.DETACHED,
-                            move.detachedAt(),
-                            move.givenUp());
+                            move.detachedAt());
         }
     }
 
@@ -441,24 +436,20 @@ final class Shards implements AutoCloseable {
                 SealWatch watch = held.sealWatches()
                         .computeIfAbsent(dataset.slicing().link(index).to(), _ -> new SealWatch());
                 StorePair ends = StorePair.open(driver, dataset, index, threads, watch);
-                LinkWork work = new LinkWork(
-                        dataset,
-                        ends,
-                        link -> driver.openSide(dataset, link, true).fences(),
-                        link -> driver.openSide(dataset, link, false),
-                        held.lookouts()
-                                .computeIfAbsent(
-                                        dataset.slicing().link(index).from(),
-                                        _ -> new Lookout(ChorePace.of(dataset), System::nanoTime)),
-                        () -> indexes.requireFollowed(dataset.name()),
-                        () -> indexes.obstaclesToFollowing(dataset, index));
-                LinkTraffic traffic = new LinkTraffic(ends, dataset, shared);
-                return held.shape()
-                                .givenUp()
-                                .contains(dataset.slicing().link(index).from())
-                        ? new Opened(
-                                new LoneLink(work.name(), ends, work.mirror()), new LoneTraffic(ends, traffic), shared)
-                        : new Opened(work, traffic, shared);
+                return new Opened(
+                        new LinkWork(
+                                dataset,
+                                ends,
+                                link -> driver.openSide(dataset, link, true).fences(),
+                                link -> driver.openSide(dataset, link, false),
+                                held.lookouts()
+                                        .computeIfAbsent(
+                                                dataset.slicing().link(index).from(),
+                                                _ -> new Lookout(ChorePace.of(dataset), System::nanoTime)),
+                                () -> indexes.requireFollowed(dataset.name()),
+                                () -> indexes.obstaclesToFollowing(dataset, index)),
+                        new LinkTraffic(ends, dataset, shared),
+                        shared);
             }
             Shard whole = driver.open(dataset, index);
             IndexConfirmer confirmer = new IndexConfirmer(() -> indexes.couriers(dataset.name(), index));

@@ -119,8 +119,7 @@ public final class WholeShard implements ShardOrLink {
         }
         BooleanSupplier wanted = () -> leftovers.equals(latestOrders.leftovers());
         List<Integer> share = IntStream.range(0, leftovers.store().shards().size())
-                .filter(other -> other % orders.shards().size() == index
-                        && !leftovers.givenUp().contains(other))
+                .filter(other -> other % orders.shards().size() == index)
                 .boxed()
                 .toList();
         new Clearing(

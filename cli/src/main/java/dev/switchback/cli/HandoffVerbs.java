@@ -100,19 +100,9 @@ final class HandoffVerbs {
 
     @CommandLine.Command(name = "approve", description = "Approve contract for this plan, epoch and verdict.")
     static final class Approve extends MigrationVerb.Named {
-        @Option(
-                names = "--end-window",
-                description = "End the window for rollback now, so that contract need not wait.")
-        private boolean endWindow;
-
-        @Option(
-                names = "--without-old-store",
-                description = "Let a move's contract do without the old shards that are out of reach, for good.")
-        private boolean withoutOldStore;
-
         @Override
         Command command() {
-            return new Command.Approve(name, endWindow, withoutOldStore);
+            return new Command.Approve(name);
         }
     }
 

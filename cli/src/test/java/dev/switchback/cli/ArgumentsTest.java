@@ -34,8 +34,6 @@ class ArgumentsTest extends CliFixture {
                         "rollback split --cancel-blockers",
                         new Command.Rollback("split", false, false, true, false, false)),
                 Arguments.of("approve split", new Command.Approve("split")),
-                Arguments.of("approve split --end-window", new Command.Approve("split", true, false)),
-                Arguments.of("approve split --without-old-store", new Command.Approve("split", false, true)),
                 Arguments.of("contract split", new Command.Contract("split")),
                 Arguments.of("routers retire router-1", new Command.RetireRouter("router-1")));
     }

@@ -20,7 +20,6 @@ import dev.switchback.stores.api.StoreException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -155,11 +154,8 @@ public final class ServedIndexes implements AutoCloseable {
     private ServedIndex open(IndexOrders index, DatasetOrders dataset, Feeders feeders) {
         MigrationOrders migration = dataset.migration();
         // A plan that normalizes changes the records, so the old store's documents are of no use to the new one.
-        // Nor can an old shard that was given up say what they lack.
-        boolean inherits = feeders.areNew()
-                && migration != null
-                && migration.layout().normalize() == null
-                && Objects.requireNonNull(migration.move()).givenUp().isEmpty();
+        boolean inherits =
+                feeders.areNew() && migration != null && migration.layout().normalize() == null;
         return new ServedIndex(
                 index,
                 feeders.slicing(),

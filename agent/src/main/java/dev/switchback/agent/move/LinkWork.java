@@ -7,9 +7,7 @@ import dev.switchback.agent.move.copy.PlainChunks;
 import dev.switchback.agent.move.recovery.CatchUp;
 import dev.switchback.agent.move.recovery.DetachedStore;
 import dev.switchback.agent.move.recovery.LinkVitals;
-import dev.switchback.agent.move.recovery.NewDisk;
 import dev.switchback.agent.move.recovery.OldServerReturn;
-import dev.switchback.agent.move.recovery.OldSilence;
 import dev.switchback.agent.move.schema.UncarriedRows;
 import dev.switchback.agent.move.schema.ViewRefreshes;
 import dev.switchback.agent.move.stream.End;
@@ -57,8 +55,6 @@ public final class LinkWork implements ShardOrLink {
     private final LinkLooker looker;
     private final LinkTending tending;
     private final LinkTroubles troubles;
-    private final NewDisk newDisk;
-    private final OldSilence oldSilence;
     private final boolean detached;
     private volatile @Nullable Sighting last;
 
@@ -75,8 +71,6 @@ public final class LinkWork implements ShardOrLink {
         this.requireIndexesFollowed = requireIndexesFollowed;
         mirror = new LinkMirror(ends, new PlainChunks(ends, orders.slicing().linksPerShard(), newSideOfLink));
         marks = new LinkMarks(ends);
-        newDisk = new NewDisk(ends.next());
-        oldSilence = new OldSilence(() -> ends.old().side().shard().ping());
         refreshes = new ViewRefreshes(ends);
         uncarriedRows = new UncarriedRows(ends);
         catchUp = new CatchUp(ends);
@@ -106,7 +100,7 @@ public final class LinkWork implements ShardOrLink {
 
     @Override
     public Sighting look(DatasetOrders orders) {
-        Sighting seen = oldSilence.during(() -> looker.look(orders, isSuspended()));
+        Sighting seen = looker.look(orders, isSuspended());
         last = seen;
         return seen;
     }
@@ -189,14 +183,6 @@ public final class LinkWork implements ShardOrLink {
     @Override
     public @Nullable LinkMark lastMark() {
         return marks.last();
-    }
-
-    @Override
-    public @Nullable LinkMark markOfNewAlone(DatasetOrders orders, boolean oldWasSeen) {
-        boolean newServes = stage(orders) == MigrationOrders.Stage.MIRRORING
-                && orders.shards().get(ends.link()).routes().stream()
-                        .allMatch(route -> route.authority().equals(ends.next().layout()));
-        return newServes && (!oldWasSeen || oldSilence.lasts()) ? newDisk.lastMark() : null;
     }
 
     @Override

@@ -29,10 +29,6 @@
  * {@link Contraction} renames the old tables and puts views in their place, while it holds the writers of all of that
  * shard's links. Only then does it move the old store's fence on and let the new store serve alone. The old tables are
  * dropped once every link has done so.
- *
- * <p>If an approver has given an old shard up, its {@link LoneLink} goes alone by a readmit of the new store, whose
- * disk must have the last reported mark. The store first notes that, so that no list, search or earlier readmit goes by
- * the old shard, and rolls back what is prepared.
  */
 @NullMarked
 package dev.switchback.agent.move;

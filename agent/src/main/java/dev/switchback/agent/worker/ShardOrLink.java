@@ -109,9 +109,4 @@ public interface ShardOrLink extends Sessions {
     default @Nullable LinkMark lastMark() {
         return null;
     }
-
-    /** As {@link dev.switchback.protocol.orders.ShardReport#markOfNewAlone}. {@code oldWasSeen} is by the last look that has ended. It does not block. */
-    default @Nullable LinkMark markOfNewAlone(DatasetOrders orders, boolean oldWasSeen) {
-        return null;
-    }
 }

@@ -275,8 +275,7 @@ public final class ShardTarget implements WorkTarget, AutoCloseable {
                 progress,
                 seen.oldBoot(),
                 seen.oldEpoch(),
-                shard.lastMark(),
-                shard.markOfNewAlone(orders, look.isPresent() || seen.oldBoot() != null)));
+                shard.lastMark()));
     }
 
     /** A rollback is done before the names are back, so this tells of them for as long as they are not. */

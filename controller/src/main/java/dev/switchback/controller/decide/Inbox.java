@@ -24,7 +24,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -64,9 +63,6 @@ public final class Inbox implements Progress {
 
     /** How many looks each shard of a recovering dataset must have had before one counts. */
     private final Map<Key, Long> doubted = new HashMap<>();
-
-    /** Since when each link's reports have told of its new server alone. */
-    private final Map<Key, Long> newAloneSinceNanos = new HashMap<>();
 
     private record Key(String dataset, int shard) {}
 
@@ -119,11 +115,6 @@ public final class Inbox implements Progress {
         for (ShardReport shard : report.shards()) {
             Key key = new Key(shard.dataset(), shard.shard());
             Slot slot = slots.getOrDefault(key, new Slot(shard, now, now, null, now, 0, now));
-            if (shard.markOfNewAlone() == null) {
-                newAloneSinceNanos.remove(key);
-            } else {
-                newAloneSinceNanos.putIfAbsent(key, now);
-            }
             boolean unchanged = isRecent(slot.heardNanos()) && isSamePlight(slot.last(), shard);
             long since = unchanged ? slot.sinceNanos() : now;
             news |= !unchanged || !Objects.equals(slot.last().oldBoot(), shard.oldBoot());
@@ -237,13 +228,17 @@ public final class Inbox implements Progress {
                 && Detaches.needsOldServers(dataset, operate.request().command())) {
             List<Integer> away = IntStream.range(0, dataset.shards().size())
                     .filter(link -> of(dataset.name(), link)
-                            .filter(Heard::isOldServerAway)
+                            .filter(Inbox::isOldServerAway)
                             .isPresent())
                     .boxed()
                     .toList();
             return away.isEmpty() ? looked : new Input.OperateUnseen(operate, away);
         }
         return looked;
+    }
+
+    private static boolean isOldServerAway(Heard heard) {
+        return heard.recent() && heard.reach() == Reach.NONE && heard.figures().waitsFor("store_unreachable");
     }
 
     /** One agent looks at all the links of a server, and a status that is polled would have it do nothing else. Gates ask for all. */
@@ -291,14 +286,6 @@ public final class Inbox implements Progress {
                 }
                 TimeUnit.NANOSECONDS.timedWait(this, deadline - nanos());
             }
-        }
-    }
-
-    /** Gives the next reports time to make it so. */
-    synchronized void awaitUpToALook(BooleanSupplier condition) throws InterruptedException {
-        long deadline = nanos() + LOOK_WAIT.toNanos();
-        while (!condition.getAsBoolean() && deadline - nanos() > 0) {
-            TimeUnit.NANOSECONDS.timedWait(this, deadline - nanos());
         }
     }
 
@@ -358,21 +345,17 @@ public final class Inbox implements Progress {
         slots.entrySet()
                 .removeIf(entry -> !datasets.contains(entry.getKey().dataset())
                         && !isRecent(entry.getValue().heardNanos()));
-        newAloneSinceNanos.keySet().retainAll(slots.keySet());
     }
 
     @Override
     public synchronized Optional<Heard> of(String dataset, int shard) {
-        Key key = new Key(dataset, shard);
-        return Optional.ofNullable(slots.get(key))
+        return Optional.ofNullable(slots.get(new Key(dataset, shard)))
                 .map(slot -> new Heard(
                         slot.last().ordersEpoch(),
                         slot.last().progress(),
                         isRecent(slot.heardNanos()),
                         Reach.of(slot.last()),
-                        Duration.ofNanos(slot.heardNanos() - slot.sinceNanos()),
-                        slot.last().markOfNewAlone(),
-                        Duration.ofNanos(slot.heardNanos() - newAloneSinceNanos.getOrDefault(key, slot.heardNanos()))));
+                        Duration.ofNanos(slot.heardNanos() - slot.sinceNanos())));
     }
 
     @Override

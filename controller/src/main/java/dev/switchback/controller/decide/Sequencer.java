@@ -16,7 +16,6 @@ import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.Event;
 import dev.switchback.core.state.Index;
 import dev.switchback.core.state.State;
-import dev.switchback.core.status.LostOldShards;
 import dev.switchback.core.status.Outages;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.operator.Command;
@@ -99,7 +98,7 @@ public final class Sequencer {
                 input = inbox.afterLooks(index.get(), input);
             }
             if (proposal.input() instanceof Input.Operate operate) {
-                input = withLostOldShards(operate, withOutages(operate, input));
+                input = withOutages(operate, input);
             }
             Pending pending = new Pending(input, new CompletableFuture<>());
             if (!waiting.offer(pending)) {
@@ -113,21 +112,6 @@ public final class Sequencer {
         } catch (ExecutionException failure) {
             throw failure.getCause() instanceof ProblemException problem ? problem : new IllegalStateException(failure);
         }
-    }
-
-    private Input withLostOldShards(Input.Operate operate, Input looked) throws InterruptedException {
-        Command command = operate.request().command();
-        if (command instanceof Command.Approve approve && approve.withoutOldStore()) {
-            // An agent learns that an idle server hangs only by the look that this command has asked for.
-            inbox.awaitUpToALook(() -> !LostOldShards.doneWithoutBy(command, replica.state(), inbox)
-                    .isEmpty());
-        }
-        State state = replica.state();
-        List<Integer> lost = LostOldShards.doneWithoutBy(command, state, inbox);
-        List<Integer> unseen = looked instanceof Input.OperateUnseen given ? given.shards() : List.of();
-        return lost.isEmpty()
-                ? looked
-                : new Input.OperateUnseen(operate, unseen, Outages.against(command, state, inbox), lost);
     }
 
     private Input withOutages(Input.Operate operate, Input looked) throws InterruptedException {

@@ -21,8 +21,8 @@ public final class Stored {
      * What a controller that knows only format 6 would misread. All else is stored as format 6, because that controller
      * stops at a later one, and an upgrade that takes one controller at a time would then lose its majority.
      */
-    private static final Pattern OF_FORMAT_7 = Pattern.compile(
-            "\"datasets\":\\[\"|\"revoked_keys\":\\[|\"unconfirmed\":\\{|\"given_up\":\\[\\d|\"window_ended_at\":\"");
+    private static final Pattern OF_FORMAT_7 =
+            Pattern.compile("\"datasets\":\\[\"|\"revoked_keys\":\\[|\"unconfirmed\":\\{");
 
     private Stored() {}
 

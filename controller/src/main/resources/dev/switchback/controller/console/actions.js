@@ -37,9 +37,7 @@ export function follow(seen) {
     const allowed = seen.roles.includes(role);
     const verdict = gateOf(detail, verb)?.verdict;
     // A page that is a second old must never stand in the way of a rollback.
-    const isDone = verb !== 'rollback' && verdict === 'already_so';
-    // An approval may go further, and end the window.
-    byId(verb).disabled = !allowed || (isDone && !(verb === 'approve' && status.blockers.some(({ code }) => code === 'window_open')));
+    byId(verb).disabled = !allowed || (verb !== 'rollback' && verdict === 'already_so');
     byId(verb).title = allowed ? '' : `This needs the role ${role}.`;
     const isNext = verb !== 'rollback' && status.next?.startsWith(`switchback ${verb} `) && verdict !== 'blocked';
     byId(verb).classList.toggle('primary', allowed && Boolean(isNext));
@@ -106,10 +104,7 @@ export function wire(afterCommand) {
     ask('cutover', 'Cut over', page.detail.status.index
       ? [h('input', { name: 'percent', type: 'hidden', value: 100 })]
       : [field('percent', 'Percent of the slices, in all', { value: 100, max: 100, step: 'any' })]));
-  byId('approve').addEventListener('click', () => ask('approve', 'Approve', [
-    choice('end_window', 'End the window for rollback now'),
-    ...(page.detail.status.when_down ? [choice('without_old_store', 'Do without the old shards that are out of reach, for good')] : []),
-  ]));
+  byId('approve').addEventListener('click', () => ask('approve', 'Approve', []));
 
   byId('dialog-cancel').addEventListener('click', () => byId('dialog').close());
   byId('dialog-form').addEventListener('input', () => preview());
@@ -125,8 +120,6 @@ const request = (verb) => ({ command: { verb, migration: page.detail.status.name
 const field = (name, label, attributes) =>
   h('label', {}, label, h('input', { name, type: 'number', min: 0, required: '', ...attributes }));
 
-const choice = (name, label) => h('label', { class: 'choice' }, h('input', { name, type: 'checkbox' }), label);
-
 /** A field that keeps its value in `unchanged` is not sent, since someone else may have changed that meanwhile. */
 function ask(verb, label, fields, unchanged = {}) {
   asking = { ...request(verb), unchanged };
@@ -139,7 +132,7 @@ function ask(verb, label, fields, unchanged = {}) {
 
 function requestAsked() {
   const values = [...new FormData(byId('dialog-form'))]
-    .map(([name, value]) => [name, value === 'on' || Number(value)])
+    .map(([name, value]) => [name, Number(value)])
     .filter(([name, value]) => value !== asking.unchanged[name]);
   return { command: { ...asking.command, ...Object.fromEntries(values) }, shown: asking.shown };
 }

@@ -40,15 +40,8 @@ public sealed interface Input {
      * A contract since whose arrival these shards of its dataset have not been looked at, or a command that
      * {@code Detaches.needsOldServers} for which these links' old servers did not answer, or a step forward during these
      * outages. Only the leader makes one.
-     *
-     * @param lostOldShards those of a move that are out of reach, and that the command is to do without
      */
-    record OperateUnseen(Operate operate, List<Integer> shards, List<Blocker> outages, List<Integer> lostOldShards)
-            implements Input {
-        public OperateUnseen(Operate operate, List<Integer> shards, List<Blocker> outages) {
-            this(operate, shards, outages, List.of());
-        }
-
+    record OperateUnseen(Operate operate, List<Integer> shards, List<Blocker> outages) implements Input {
         public OperateUnseen(Operate operate, List<Integer> shards) {
             this(operate, shards, List.of());
         }

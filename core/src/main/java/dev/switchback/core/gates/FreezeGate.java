@@ -31,9 +31,7 @@ public final class FreezeGate {
     /** To agents, a copy that is held back is paused. */
     public static MigrationOrders orders(State state, Dataset dataset) {
         Migration migration = dataset.running();
-        return (holdsCopy(state, dataset) ? migration.withPace(true, migration.throttle()) : migration)
-                .orders()
-                .withWindowEnded(migration.approvalSoFar().windowEndedAt() != null);
+        return (holdsCopy(state, dataset) ? migration.withPace(true, migration.throttle()) : migration).orders();
     }
 
     public static IndexOrders.Attached orders(State state, Index index, IndexOrders.Attached work) {

@@ -7,7 +7,6 @@ import dev.switchback.core.state.Reversible;
 import dev.switchback.core.state.ShardRecord;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.Blocker;
-import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.orders.MigrationOrders;
@@ -49,14 +48,10 @@ public final class Gates {
 
     /** What stops every step forward. */
     public static List<Blocker> health(Dataset dataset) {
-        return health(dataset, _ -> true);
-    }
-
-    private static List<Blocker> health(Dataset dataset, Predicate<ShardRecord> needed) {
         List<Blocker> blockers = new ArrayList<>(logBehind(dataset));
         blockers.addAll(ShardBlockers.where(
                 dataset,
-                needed.and(dataset::lostSchema),
+                dataset::lostSchema,
                 Blocker.of(
                         "schema_lost",
                         "the store no longer holds the fences and versions of " + dataset.name(),
@@ -115,40 +110,24 @@ public final class Gates {
         return blockers;
     }
 
-    /** The links of the old shards that are given up can report and verify nothing more, so their last verdict must do. */
-    public static List<Blocker> approve(Subject subject, List<Integer> givenUp) {
+    public static List<Blocker> approve(Subject subject) {
         Reversible migration = subject.migration();
-        Predicate<ShardRecord> lost = Links.from(subject.dataset(), givenUp);
-        Predicate<ShardRecord> needed = lost.negate();
-        List<Blocker> blockers = health(subject.dataset(), needed);
+        List<Blocker> blockers = health(subject.dataset());
         blockers.addAll(subject.suspension());
-        // A readmit that gives the new store back a commit voids the verdict, and this one can never end.
-        blockers.addAll(ShardBlockers.of(
-                subject.dataset(),
-                _ -> true,
-                shard -> subject.mirror(shard).faults().stream()
-                        .filter(fault ->
-                                !(fault.code().equals("verdict_void") && lost.test(shard) && !shard.reported()))
-                        .toList()));
+        blockers.addAll(faults(subject, _ -> true));
         if (subject.slicesCutOver() < subject.slices()) {
             blockers.add(Blocker.of("not_cut_over", subject.share(), "run: switchback cutover " + migration.name()));
         }
-        // Until the cutover has been reported, an old shard may still be open.
-        blockers.addAll(unreported(subject, migration.windowEnd() == null ? _ -> true : needed));
-        blockers.addAll(newStoreLost(subject, needed));
-        blockers.addAll(ShardBlockers.where(
-                subject.dataset(),
-                lost.and(link -> subject.mirror(link).verifiedRound() < 1),
-                Blocker.of("not_verified", "the new store has no verdict", "bring the old server back, and verify")));
+        blockers.addAll(unreported(subject, _ -> true));
+        blockers.addAll(newStoreLost(subject, _ -> true));
         long round = migration.verifyRound();
         if (migration.roundFollowsCutover()) {
             String next = waitOrResume(migration);
             blockers.addAll(ShardBlockers.where(
                     subject.dataset(),
-                    needed.and(shard -> subject.mirror(shard).verifiedRound() < round),
+                    shard -> subject.mirror(shard).verifiedRound() < round,
                     Blocker.of("not_verified_since_cutover", "verify round " + round + " has not finished", next)));
-        } else if (migration.windowEnd() == null
-                || subject.dataset().shards().stream().anyMatch(needed)) {
+        } else {
             blockers.add(Blocker.of(
                     "not_verified_since_cutover",
                     "no verification has begun since the last cutover finished",
@@ -158,17 +137,9 @@ public final class Gates {
     }
 
     public static List<Blocker> contract(State state, Subject subject, Instant now) {
-        return contract(state, subject, List.of(), now);
-    }
-
-    public static List<Blocker> contract(State state, Subject subject, List<Integer> givenUp, Instant now) {
         Reversible migration = subject.migration();
-        List<Blocker> blockers = approve(subject, givenUp);
-        // Routers never hear of a readmit that waits for a lost shard.
-        Epoch toConfirm = givenUp.isEmpty()
-                ? subject.toConfirm()
-                : subject.dataset().reported().epoch();
-        addOtherCodes(blockers, RouterGate.unconfirmed(state, subject.dataset(), toConfirm, now));
+        List<Blocker> blockers = approve(subject);
+        addOtherCodes(blockers, RouterGate.unconfirmed(state, subject, now));
         Instant windowEnd = migration.windowEnd();
         if (windowEnd == null || now.isBefore(windowEnd)) {
             blockers.add(Blocker.of(
@@ -176,8 +147,7 @@ public final class Gates {
                     windowEnd == null
                             ? "the window for rollback starts when a cutover has finished"
                             : "the window for rollback runs until " + FreezeGate.inWords(windowEnd),
-                    "wait until it has run, or have an approver run: switchback approve --end-window "
-                            + migration.name()));
+                    "wait until it has run"));
         }
         if (!migration.approved()) {
             blockers.add(Blocker.of(
@@ -187,27 +157,23 @@ public final class Gates {
                             : "a cutover, rollback or verification came after the approval",
                     "run: switchback approve " + migration.name()));
         }
-        blockers.addAll(
-                oldLayoutInUse(subject, Links.from(subject.dataset(), givenUp).negate()));
+        blockers.addAll(oldLayoutInUse(subject));
         blockers.addAll(FreezeGate.blockers(state));
         return blockers;
     }
 
     /** For the command itself, which unlike {@code status} knows the shards that nobody has looked at since it came. */
-    public static void requireContract(
-            State state, Subject subject, List<Integer> unseen, List<Integer> givenUp, Instant now) {
-        List<Blocker> blockers = contract(state, subject, givenUp, now);
-        blockers.addAll(unseen(
-                subject.dataset(),
-                Links.from(subject.dataset(), givenUp).negate().and(shard -> unseen.contains(shard.number()))));
+    public static void requireContract(State state, Subject subject, List<Integer> unseen, Instant now) {
+        List<Blocker> blockers = contract(state, subject, now);
+        blockers.addAll(unseen(subject.dataset(), unseen));
         require(blockers);
     }
 
     /** A store may have been restored since its last look, and after contract nothing could make up for that. */
-    private static List<Blocker> unseen(Dataset dataset, Predicate<ShardRecord> shards) {
+    private static List<Blocker> unseen(Dataset dataset, List<Integer> shards) {
         return ShardBlockers.where(
                 dataset,
-                shards,
+                shard -> shards.contains(shard.number()),
                 Blocker.of(
                         "not_seen",
                         "no agent has looked at it since this command came",
@@ -220,12 +186,8 @@ public final class Gates {
     }
 
     public static List<Blocker> oldLayoutInUse(Subject subject) {
-        return oldLayoutInUse(subject, _ -> true);
-    }
-
-    private static List<Blocker> oldLayoutInUse(Subject subject, Predicate<ShardRecord> shards) {
         return ShardBlockers.of(
-                subject.dataset(), shards, shard -> subject.mirror(shard).contractBlockers());
+                subject.dataset(), _ -> true, shard -> subject.mirror(shard).contractBlockers());
     }
 
     /** A link's facts are those of its last look at both servers, so they alone would let a dead store pass. */

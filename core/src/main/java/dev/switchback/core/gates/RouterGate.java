@@ -32,8 +32,10 @@ public final class RouterGate {
         return dataset.reported().epoch().isAfter(router.confirmedOf(dataset.name()));
     }
 
-    /** What keeps contract from knowing that every router has this epoch. */
-    static List<Blocker> unconfirmed(State state, Dataset dataset, Epoch needed, Instant now) {
+    /** What keeps contract from knowing that every router has the subject's epoch. */
+    static List<Blocker> unconfirmed(State state, Subject subject, Instant now) {
+        Dataset dataset = subject.dataset();
+        Epoch needed = subject.toConfirm();
         boolean fresh = now.isBefore(dataset.reported().at().plus(CONFIRM_WAIT));
         return state.routers().entrySet().stream()
                 .filter(router -> needed.isAfter(router.getValue().confirmedOf(dataset.name())))

@@ -207,9 +207,8 @@ public final class Detaches {
             return "restore a backup of the old server and wait for the readmit; or, " + state;
         }
         if (dataset.shards().stream()
-                .anyMatch(link -> DiskDoubt.BEFORE_THE_COPY.holds(dataset, link)
-                        || DiskDoubt.BOTH_BEHIND.holds(dataset, link)
-                        || DiskDoubt.NEW_BEHIND.holds(dataset, link))) {
+                .anyMatch(link ->
+                        DiskDoubt.BEFORE_THE_COPY.holds(dataset, link) || DiskDoubt.BOTH_BEHIND.holds(dataset, link))) {
             return "restore a later backup, and the link opens; or, to go on with what these disks have and give up the rest, run: "
                     + Next.acceptDisks(dataset.running().name());
         }

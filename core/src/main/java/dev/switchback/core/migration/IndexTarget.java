@@ -5,7 +5,6 @@ import dev.switchback.core.decision.Outcome;
 import dev.switchback.core.gates.Subject;
 import dev.switchback.core.query.Checks;
 import dev.switchback.core.state.Index;
-import dev.switchback.core.state.Migration;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.orders.MigrationOrders;
@@ -53,13 +52,13 @@ record IndexTarget(Draft draft, String name) implements Target {
     }
 
     @Override
-    public Outcome approve(Migration.Approval approval, String message) {
+    public Outcome approve(String message) {
         Index index = IndexVerbs.running(draft.state(), name);
-        return IndexVerbs.set(draft, index.withMigration(index.running().withApproval(approval)), message);
+        return IndexVerbs.set(draft, index.withMigration(index.running().withApproval()), message);
     }
 
     @Override
-    public Outcome contract(List<Integer> givenUp, String message) {
+    public Outcome contract(String message) {
         return Rebuilds.contract(draft, IndexVerbs.running(draft.state(), name), message);
     }
 

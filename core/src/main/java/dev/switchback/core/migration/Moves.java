@@ -227,18 +227,14 @@ public final class Moves {
                         migration.orders().throttle(),
                         null),
                 kept));
-        boolean nothingToClear =
-                (migration.detach() != null && migration.detach().then() == Migration.Detach.Then.ABANDON)
-                        || move.givenUp().size() == dataset.store().shards().size();
-        Leftovers leftovers = nothingToClear
+        Leftovers leftovers = migration.detach() != null && migration.detach().then() == Migration.Detach.Then.ABANDON
                 ? null
                 : new Leftovers(
                         contracted ? dataset.store() : move.store(),
                         move.design(),
                         migration.layoutId(),
                         contracted,
-                        aloneAt(dataset),
-                        move.givenUp());
+                        aloneAt(dataset));
         draft.emit(new Event.EndingSet(
                 dataset.name(),
                 new Ending(

@@ -107,10 +107,7 @@ public final class Recovery {
         if (!Recoveries.awaits(draft.state(), dataset.name()) || !dataset.isIn(Stage.MIRRORING)) {
             return;
         }
-        // That contract would have left no trace on the old shards that it did without.
-        boolean mayHaveGoneOn = dataset.running().approval() != null
-                && !dataset.running().approval().givenUp().isEmpty();
-        if (!mayHaveGoneOn && dataset.shards().stream().allMatch(asKnown)) {
+        if (dataset.shards().stream().allMatch(asKnown)) {
             LostEpochs.leap(draft, dataset, "the old store is as the controllers knew it, and goes on alone");
         } else if (vouched && dataset.shards().stream().allMatch(inThisMove)) {
             LostEpochs.leap(draft, dataset, "the old store goes on alone, on an operator's word");

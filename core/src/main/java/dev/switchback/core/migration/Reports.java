@@ -140,8 +140,6 @@ public final class Reports {
                             .filter(needy)
                             .allMatch(link -> link.intent().epoch().value()
                                     == dataset.running().layoutId().value());
-            boolean goingAlone =
-                    dataset.shards().stream().filter(needy).allMatch(link -> Links.isGivenUp(dataset, link));
             Epoch epoch = draft.raise(
                     dataset.name(),
                     needy,
@@ -153,8 +151,7 @@ public final class Reports {
                     attaching ? "attach" : "readmit",
                     dataset.name(),
                     epoch,
-                    ShardBlockers.names(names)
-                            + (attaching ? " built" : goingAlone ? " may go on alone" : " restarted"));
+                    ShardBlockers.names(names) + (attaching ? " built" : " restarted"));
             IndexSteps.afterReadmit(draft, dataset, epoch);
         }
     }

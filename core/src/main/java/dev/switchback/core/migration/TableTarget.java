@@ -53,14 +53,14 @@ record TableTarget(Draft draft, String name) implements Target {
     }
 
     @Override
-    public Outcome approve(Migration.Approval approval, String message) {
-        return set(dataset().running().withApproval(approval), message);
+    public Outcome approve(String message) {
+        return set(dataset().running().withApproval(), message);
     }
 
     @Override
-    public Outcome contract(List<Integer> givenUp, String message) {
+    public Outcome contract(String message) {
         Dataset dataset = dataset();
-        draft.emit(new Event.MigrationSet(dataset.running().contracting(givenUp)));
+        draft.emit(new Event.MigrationSet(dataset.running().withStage(MigrationOrders.Stage.CONTRACTING)));
         Epoch epoch = draft.raiseAll(dataset.name());
         IndexSteps.afterContract(draft, dataset.name(), epoch);
         return Outcome.changed(message, epoch);

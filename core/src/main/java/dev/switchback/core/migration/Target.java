@@ -4,7 +4,6 @@ import dev.switchback.core.decision.Draft;
 import dev.switchback.core.decision.Outcome;
 import dev.switchback.core.gates.Subject;
 import dev.switchback.core.query.NameRules;
-import dev.switchback.core.state.Migration;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.Throttle;
@@ -35,10 +34,9 @@ sealed interface Target permits TableTarget, IndexTarget {
     Outcome beforeContract(Function<Subject, Outcome> step);
 
     /** For when the gate has let it through, as is the next. */
-    Outcome approve(Migration.Approval approval, String message);
+    Outcome approve(String message);
 
-    /** A move does without the old shards that are given up. */
-    Outcome contract(List<Integer> givenUp, String message);
+    Outcome contract(String message);
 
     Outcome cutover(Command.Cutover command, PortSessions sessions);
 

@@ -5,10 +5,8 @@ import dev.switchback.core.decision.Outcome;
 import dev.switchback.core.gates.Gates;
 import dev.switchback.core.gates.Subject;
 import dev.switchback.core.query.Checks;
-import dev.switchback.core.query.Links;
 import dev.switchback.core.state.Migration;
 import dev.switchback.core.state.Reversible;
-import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.MirrorFacts;
@@ -54,58 +52,18 @@ public final class Verbs {
         return target.rollback(command, unseen);
     }
 
-    /** A repeat may go further than the approval that stands, and never less far. */
-    public Outcome approve(Command.Approve command, List<Integer> lostOldShards) {
+    public Outcome approve() {
         return target.beforeContract(subject -> {
-            if (command.withoutOldStore()
-                    && !(subject instanceof Subject.Tables && subject.dataset().moving())) {
-                throw ProblemException.refused(
-                        "not_a_move",
-                        name + " moves no tables to another store, so there is no old store to do without",
-                        "leave out --without-old-store");
-            }
-            Reversible migration = subject.migration();
-            Migration.Approval approval =
-                    migration.approvalSoFar().alsoGivingUp(command.withoutOldStore() ? lostOldShards : List.of());
-            Gates.require(Gates.approve(subject, among(lostOldShards, approval)));
-            if (command.endWindow() && draft.now().isBefore(Objects.requireNonNull(migration.windowEnd()))) {
-                approval = approval.endingWindowAt(draft.now());
-            }
-            return target.approve(
-                    approval,
-                    approvalInWords(migration) + whatIsGivenUp(subject, approval, command) + endingKeys(subject));
+            Gates.require(Gates.approve(subject));
+            return target.approve(approvalInWords(subject.migration()) + endingKeys(subject));
         });
     }
 
-    public Outcome contract(List<Integer> unseen, List<Integer> lostOldShards) {
+    public Outcome contract(List<Integer> unseen) {
         return target.beforeContract(subject -> {
-            List<Integer> givenUp = among(lostOldShards, subject.migration().approvalSoFar());
-            Gates.requireContract(draft.state(), subject, unseen, givenUp, draft.now());
-            String without = givenUp.isEmpty() ? "" : " without " + Links.oldShardNames(subject.dataset(), givenUp);
-            return target.contract(givenUp, "contracting " + name + without + "; it can no longer be rolled back");
+            Gates.requireContract(draft.state(), subject, unseen, draft.now());
+            return target.contract("contracting " + name + "; it can no longer be rolled back");
         });
-    }
-
-    private static List<Integer> among(List<Integer> oldShards, Migration.Approval approval) {
-        return oldShards.stream().filter(approval.givenUp()::contains).toList();
-    }
-
-    private static String whatIsGivenUp(Subject subject, Migration.Approval approval, Command.Approve command) {
-        StringBuilder words = new StringBuilder();
-        if (approval.windowEndedAt() != null) {
-            words.append(". The approver ends the window for rollback early");
-            Gates.oldLayoutInUse(subject).stream()
-                    .filter(blocker -> blocker.code().equals("old_layout_written"))
-                    .forEach(blocker -> words.append(", although on ").append(blocker.message()));
-        }
-        if (!approval.givenUp().isEmpty()) {
-            words.append(". The approver lets contract do without ")
-                    .append(Links.oldShardNames(subject.dataset(), approval.givenUp()))
-                    .append(", and " + Links.WHAT_GOES_WITH_AN_OLD_SHARD);
-        } else if (command.withoutOldStore()) {
-            words.append(". Every old shard answers, so none is given up");
-        }
-        return words.toString();
     }
 
     public Outcome leaveOldStore(List<Integer> unreachable) {

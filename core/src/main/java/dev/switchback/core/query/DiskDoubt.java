@@ -29,10 +29,7 @@ public enum DiskDoubt {
     NEW_STORE_BLANK(DiskDoubt.RESTARTED),
 
     BOTH_BEHIND(
-            "both stores are back on disks from before the link's last reported writes, so neither can give those to the other"),
-
-    NEW_BEHIND(
-            "the new store is back on a disk from before the link's last reported writes, and its old shard has been given up");
+            "both stores are back on disks from before the link's last reported writes, so neither can give those to the other");
 
     public static final String RESTARTED =
             "the old server has restarted since it was last compared with the new one, so its disk may be old";
@@ -72,7 +69,7 @@ public enum DiskDoubt {
         }
         Attained attained = link.attained();
         if (disks.lastMark() != null && !disks.lastMark().reaches(attained.mark())) {
-            return Optional.of(Links.isGivenUp(dataset, link) ? NEW_BEHIND : BOTH_BEHIND);
+            return Optional.of(BOTH_BEHIND);
         }
         boolean lacksAChange = oldDiskAt != null
                 && (begun.isAfter(oldDiskAt)

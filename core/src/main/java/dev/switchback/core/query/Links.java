@@ -7,36 +7,14 @@ import dev.switchback.core.state.ShardRecord;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.orders.ShardFacts;
 import dev.switchback.protocol.spec.WhenDown;
-import java.util.List;
 import java.util.Objects;
-import java.util.function.Predicate;
 
 /** Where the links of a move stand with their two stores. */
 public final class Links {
     /** Stands for the run of an old server that holds nothing of ours, and so names none. */
     public static final String EMPTIED = "emptied";
 
-    public static final String WHAT_GOES_WITH_AN_OLD_SHARD =
-            "that gives up the way back, the second copy, a last verification, and any commit whose client heard that"
-                    + " its outcome is unknown; the new store keeps every acknowledged write";
-
     private Links() {}
-
-    public static Predicate<ShardRecord> from(Dataset dataset, List<Integer> oldShards) {
-        return link -> !oldShards.isEmpty()
-                && oldShards.contains(dataset.slicing().link(link.number()).from());
-    }
-
-    /** Whether a committed contract does without the link's old shard. */
-    public static boolean isGivenUp(Dataset dataset, ShardRecord link) {
-        return dataset.moving()
-                && from(dataset, dataset.running().move().givenUp()).test(link);
-    }
-
-    public static String oldShardNames(Dataset dataset, List<Integer> oldShards) {
-        return ShardBlockers.names(
-                oldShards.stream().map(dataset.store()::shardName).toList());
-    }
 
     /** Whether a readmit would open the link on disks that may lack what it has reported. */
     public static boolean isUnvouched(Dataset dataset, ShardRecord link) {

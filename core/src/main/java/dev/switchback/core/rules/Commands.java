@@ -80,7 +80,7 @@ final class Commands {
             if (request.command() instanceof Command.Approve) {
                 Authors.refuseOwnApproval(state, label.subject(), request.actor());
             }
-            outcome = run(draft, input);
+            outcome = run(draft, operate, input.shards());
             if (outcome instanceof Outcome.Accepted(CommandReply reply) && reply.changed()) {
                 Gates.require(input.outages());
             }
@@ -130,9 +130,7 @@ final class Commands {
                 || command instanceof Command.Amend;
     }
 
-    private static Outcome run(Draft draft, Input.OperateUnseen input) {
-        Input.Operate operate = input.operate();
-        List<Integer> unseen = input.shards();
+    private static Outcome run(Draft draft, Input.Operate operate, List<Integer> unseen) {
         Command command = operate.request().command();
         Findings findings = operate.findings();
         Verbs verbs = new Verbs(draft, label(command).subject());
@@ -154,13 +152,13 @@ final class Commands {
             case Command.Amend amend -> Amendments.amend(draft, amend, findings);
             case Command.Cutover cutover -> verbs.cutover(cutover, operate.sessions());
             case Command.Rollback rollback -> verbs.rollback(rollback, unseen);
-            case Command.Approve approve -> verbs.approve(approve, input.lostOldShards());
+            case Command.Approve approve -> verbs.approve();
             case Command.Contract contract -> {
                 draft.state()
                         .migrating(contract.migration())
                         .ifPresent(
                                 dataset -> Gates.require(new PortGate(dataset, operate.sessions()).againstContract()));
-                yield verbs.contract(unseen, input.lostOldShards());
+                yield verbs.contract(unseen);
             }
             case Command.Readdress readdress -> Addresses.change(draft, readdress);
             case Command.AddToken add -> Tokens.add(draft, add);

@@ -187,8 +187,8 @@ public record Dataset(
                 shards,
                 shapedAt,
                 ending != null && left != null && same.test(left.store())
-                        ? ending.withLeftovers(new Leftovers(
-                                next, left.design(), left.move(), left.contracted(), left.aloneAt(), left.givenUp()))
+                        ? ending.withLeftovers(
+                                new Leftovers(next, left.design(), left.move(), left.contracted(), left.aloneAt()))
                         : ending);
     }
 

@@ -62,7 +62,7 @@ public record IndexMigration(
         return new IndexMigration(work, detached, next, approval);
     }
 
-    public IndexMigration withApproval(Migration.Approval next) {
-        return new IndexMigration(work, detached, handoff, next);
+    public IndexMigration withApproval() {
+        return new IndexMigration(work, detached, handoff, approvalNeeded());
     }
 }

@@ -15,7 +15,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,42 +70,8 @@ public record Migration(
         }
     }
 
-    /**
-     * Consent to contract. The layout's identity names the plan, and an amendment begins a new round.
-     *
-     * @param windowEndedAt when the approver ended the window, if that was early
-     * @param givenUp the old shards of a move that contract may do without, if they are still out of reach then
-     */
-    public record Approval(
-            LayoutId layout,
-            Epoch cutover,
-            long verifyRound,
-            @Nullable Instant windowEndedAt,
-            List<Integer> givenUp) {
-        public Approval {
-            givenUp = Objects.requireNonNullElse(givenUp, List.of());
-        }
-
-        public Approval(LayoutId layout, Epoch cutover, long verifyRound) {
-            this(layout, cutover, verifyRound, null, List.of());
-        }
-
-        boolean covers(Approval needed) {
-            return needed.equals(new Approval(layout, cutover, verifyRound));
-        }
-
-        public Approval endingWindowAt(Instant now) {
-            return new Approval(layout, cutover, verifyRound, now, givenUp);
-        }
-
-        public Approval alsoGivingUp(List<Integer> oldShards) {
-            List<Integer> all = Stream.concat(givenUp.stream(), oldShards.stream())
-                    .distinct()
-                    .sorted()
-                    .toList();
-            return new Approval(layout, cutover, verifyRound, windowEndedAt, all);
-        }
-    }
+    /** Consent to contract. The layout's identity names the plan, and an amendment begins a new round. */
+    public record Approval(LayoutId layout, Epoch cutover, long verifyRound) {}
 
     /** The detach of a move's new store. */
     public record Detach(Epoch epoch, Then then) {
@@ -185,16 +150,8 @@ public record Migration(
         return new Migration(orders, next, approval, detach, reattach);
     }
 
-    public Migration withApproval(Approval next) {
-        return new Migration(orders, handoff, next, detach, reattach);
-    }
-
-    /** Contract is committed, and does without these old shards of a move. */
-    public Migration contracting(List<Integer> givenUp) {
-        return with(next -> {
-            next.stage = MigrationOrders.Stage.CONTRACTING;
-            next.move = givenUp.isEmpty() ? orders.move() : move().givingUp(givenUp);
-        });
+    public Migration withApproval() {
+        return new Migration(orders, handoff, approvalNeeded(), detach, reattach);
     }
 
     public Migration withStage(MigrationOrders.Stage stage) {
@@ -282,11 +239,17 @@ public record Migration(
     }
 
     public Migration resurveyed(@Nullable Blocker doubt) {
-        return with(next -> next.move = move().withDesign(move().design().resurveyed(doubt)));
+        return with(next -> next.move = new MoveOrders(
+                move().store(),
+                move().design().resurveyed(doubt),
+                move().drainFirst(),
+                move().detachedAt(),
+                move().acceptedThrough()));
     }
 
     public Migration withStore(StoreSpec store) {
-        return with(next -> next.move = move().withStore(store));
+        return with(next -> next.move =
+                new MoveOrders(store, move().design(), false, move().detachedAt(), move().acceptedThrough()));
     }
 
     public Migration withDisksAccepted(Epoch through) {

@@ -5,7 +5,6 @@ import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.orders.Throttle;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What the window, the approval and the gates need of a running migration, of tables or of an index. */
@@ -36,21 +35,14 @@ public sealed interface Reversible permits Migration, IndexMigration {
     }
 
     default boolean approved() {
-        Migration.Approval approval = approval();
-        return approval != null && approval.covers(approvalNeeded());
-    }
-
-    /** The approval that stands, or else the plainest that would. */
-    default Migration.Approval approvalSoFar() {
-        return approved() ? Objects.requireNonNull(approval()) : approvalNeeded();
+        return approvalNeeded().equals(approval());
     }
 
     /** When the window ends, once a cutover has been reported. */
     default @Nullable Instant windowEnd() {
         Migration.Handoff handoff = handoff();
         return handoff != null && handoff.cutover() && handoff.reportedAt() != null
-                ? Objects.requireNonNullElse(
-                        approvalSoFar().windowEndedAt(), handoff.reportedAt().plus(reversibleFor()))
+                ? handoff.reportedAt().plus(reversibleFor())
                 : null;
     }
 

@@ -22,18 +22,13 @@ record Advice(State state, Instant now) {
             return null;
         }
         Command command = next.command();
-        return command == null || dryRun(command, List.of(), List.of()) instanceof Outcome.Accepted
-                ? next.toString()
-                : null;
+        return command == null || dryRun(command, List.of()) instanceof Outcome.Accepted ? next.toString() : null;
     }
 
     /** So that what is shown cannot differ from what the command does. */
-    Outcome dryRun(Command command, List<Blocker> outages, List<Integer> lostOldShards) {
+    Outcome dryRun(Command command, List<Blocker> outages) {
         CommandRequest request = new CommandRequest("status", Draft.CONTROLLER, true, command);
-        return Rules.decide(
-                        state,
-                        new Input.OperateUnseen(new Input.Operate(request, null), List.of(), outages, lostOldShards),
-                        now)
+        return Rules.decide(state, new Input.OperateUnseen(new Input.Operate(request, null), List.of(), outages), now)
                 .outcome();
     }
 }

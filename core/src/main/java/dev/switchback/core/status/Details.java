@@ -108,8 +108,7 @@ public final class Details {
 
     private Gate gate(String verb, Command command) {
         List<Blocker> outages = Outages.against(command, state, progress);
-        return switch (new Advice(state, now)
-                .dryRun(command, outages, LostOldShards.doneWithoutBy(command, state, progress))) {
+        return switch (new Advice(state, now).dryRun(command, outages)) {
             case Outcome.Accepted(CommandReply reply) ->
                 new Gate(verb, reply.changed() ? Verdict.OPEN : Verdict.ALREADY_SO, reply.message(), List.of());
             case Outcome.Refused(Problem problem) -> {

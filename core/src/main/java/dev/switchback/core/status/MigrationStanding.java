@@ -73,7 +73,7 @@ public final class MigrationStanding {
     }
 
     /** What refuses the next step: cutover until every slice is cut over, and then contract. */
-    public List<Blocker> blockers(State state, List<Integer> lostOldShards, Instant now) {
+    public List<Blocker> blockers(State state, Instant now) {
         if (migration.removing() || isPastVerdicts()) {
             return List.of();
         }
@@ -94,7 +94,7 @@ public final class MigrationStanding {
             blockers.addAll(Gates.oldLayoutInUse(subject));
         } else {
             List<Blocker> gate = ladder.isCutOver()
-                    ? Gates.contract(state, subject, lostOldShards, now)
+                    ? Gates.contract(state, subject, now)
                     : Gates.cutover(
                             state,
                             dataset,

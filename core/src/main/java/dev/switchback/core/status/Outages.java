@@ -2,18 +2,14 @@ package dev.switchback.core.status;
 
 import dev.switchback.core.gates.Subject;
 import dev.switchback.core.migration.Work;
-import dev.switchback.core.query.Links;
 import dev.switchback.core.query.Progress;
-import dev.switchback.core.query.ShardBlockers;
 import dev.switchback.core.state.Agent;
-import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.operator.Command;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * A gate goes by a shard's last facts, so it can be open though the step would stop half way, and go on when nobody is watching. What
@@ -25,13 +21,8 @@ public final class Outages {
 
     private Outages() {}
 
-    /** None for a command that the stores can follow at any time, or that leads back and has somewhere to go. */
+    /** None for a command that leads back, or that the stores can follow at any time. */
     public static List<Blocker> against(Command command, State state, Progress progress) {
-        if (command instanceof Command.Rollback rollback && !rollback.detach() && !rollback.all()) {
-            return state.migrating(rollback.migration())
-                    .map(dataset -> new LostOldShards(dataset, progress).againstRollback())
-                    .orElse(List.of());
-        }
         Optional<String> migration = switch (command) {
             case Command.Cutover cutover -> Optional.of(cutover.migration());
             case Command.Approve approve -> Optional.of(approve.migration());
@@ -42,23 +33,8 @@ public final class Outages {
                 .flatMap(name -> state.migrating(name)
                         .map(Subject::of)
                         .or(() -> state.search().migrating(name).map(index -> Subject.of(state, index))))
-                .map(subject -> of(subject, LostOldShards.doneWithoutBy(command, state, progress), state, progress))
+                .map(subject -> among(new Work(subject, progress).delays(), state))
                 .orElse(List.of());
-    }
-
-    private static List<Blocker> of(Subject subject, List<Integer> doneWithout, State state, Progress progress) {
-        Dataset dataset = subject.dataset();
-        Work work = new Work(subject, progress);
-        return Stream.concat(
-                        among(
-                                ShardBlockers.of(
-                                        dataset,
-                                        Links.from(dataset, doneWithout).negate(),
-                                        work::delays),
-                                state)
-                                .stream(),
-                        new LostOldShards(dataset, progress).againstDoingWithout(doneWithout).stream())
-                .toList();
     }
 
     /** Whether these will pass unaided, once an agent that is running has looked at the shards. */

@@ -126,9 +126,7 @@ public final class Statuses {
         if (next != null && !next.leadsBack() && standing.hasLostItsAuthority()) {
             next = Next.detach(migration.name());
         }
-        LostOldShards lost = new LostOldShards(dataset, progress);
-        lost.advice().ifPresent(blockers::add);
-        Gates.addOtherCodes(blockers, standing.blockers(state, lost.approved(), now));
+        Gates.addOtherCodes(blockers, standing.blockers(state, now));
 
         return new MigrationStatus(
                 migration.name(),

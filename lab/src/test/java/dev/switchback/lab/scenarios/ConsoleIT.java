@@ -106,11 +106,6 @@ class ConsoleIT extends QuillmarkScenario {
         assertThat(refused("contract", "--yes").codes()).containsExactly("window_open");
         browser.awaitText("#audit", "console\tapprove");
         browser.screenshot("window");
-        browser.click("#approve");
-        browser.click("#dialog [name=end_window]");
-        browser.awaitText("#dialog-preview", "ends the window for rollback early");
-        browser.click("#dialog-confirm");
-        browser.awaitText("[data-gate=contract] .pill", "open");
         browser.expectNoComplaints();
         expectPromisesKept(Layouts.BOTH);
     }

@@ -79,14 +79,6 @@ class GatesIT extends QuillmarkScenario {
         assertThat(refusal.codes()).containsExactlyInAnyOrder("window_open", "old_layout_written", "dependents");
         assertThat(refusal.get("dependents").message()).contains("payroll");
         expectPayEverywhere(ANN, "1");
-
-        assertThat(operator.run("approve", migration, "--end-window").output()).contains("plain SQL wrote");
-        awaitStatus(
-                "only the view is in the way",
-                status -> new Blockers(status.blockers()).codes().equals(List.of("dependents")));
-        sql.run("DROP VIEW payroll");
-        awaitContractAllowed();
-        run("contract", "--yes");
     }
 
     @Test

@@ -176,27 +176,6 @@ class SearchMoveIT extends SearchScenario {
     }
 
     @Test
-    void anIndexFollowsAContractThatDoesWithoutTheOldStore() {
-        buildIndex();
-        start("--wait");
-        run("cutover");
-        expectFound("in the window");
-
-        cluster.kill("main-0", "main-1");
-        await(
-                "it is approved",
-                () -> operator.attempt("approve", migration, "--end-window", "--without-old-store")
-                                .exitCode()
-                        == 0);
-        run("contract", "--yes");
-
-        assertThat(firstNameFound()).containsExactly("in the window");
-        await("a write is acknowledged", () -> records.put(ANN, named("alone")).status() == 200);
-        assertThat(firstNameFound()).containsExactly("alone");
-        cluster.restartWhatIsDown();
-    }
-
-    @Test
     void noSearchMissesWhatChangesInTheNewStoreWithNoWrite() {
         cluster.shards().execute("""
                 CREATE TYPE kind AS ENUM ('flat', 'hourly');

@@ -131,17 +131,7 @@ public sealed interface Command {
             boolean oldStoreLostNothing)
             implements Command {}
 
-    /**
-     * Consent to contract.
-     *
-     * @param endWindow contract need not wait for the rest of the window
-     * @param withoutOldStore a move's contract may do without the old shards that are out of reach now
-     */
-    record Approve(String migration, boolean endWindow, boolean withoutOldStore) implements Command {
-        public Approve(String migration) {
-            this(migration, false, false);
-        }
-    }
+    record Approve(String migration) implements Command {}
 
     record Contract(String migration) implements Command {}
 

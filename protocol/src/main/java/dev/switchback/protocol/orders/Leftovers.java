@@ -4,8 +4,6 @@ import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.spec.MoveDesign;
 import dev.switchback.protocol.spec.StoreSpec;
-import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,20 +14,10 @@ import org.jspecify.annotations.Nullable;
  * @param design of the move
  * @param move the layout that the move added
  * @param aloneAt the least epoch at which a link had reported that it served alone. Absent if one never did, or an earlier release ended the move.
- * @param givenUp the shards of that store that are left as they are
  */
 public record Leftovers(
         StoreSpec store,
         MoveDesign design,
         LayoutId move,
         boolean contracted,
-        @Nullable Epoch aloneAt,
-        List<Integer> givenUp) {
-    public Leftovers {
-        givenUp = Objects.requireNonNullElse(givenUp, List.of());
-    }
-
-    public Leftovers(StoreSpec store, MoveDesign design, LayoutId move, boolean contracted, @Nullable Epoch aloneAt) {
-        this(store, design, move, contracted, aloneAt, List.of());
-    }
-}
+        @Nullable Epoch aloneAt) {}

@@ -4,7 +4,6 @@ import dev.switchback.protocol.spec.Amendment;
 import dev.switchback.protocol.spec.Layout;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.WhenDown;
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * @param cancelBlockers end the sessions whose transactions hold up the current intent
  * @param move present if the new layout is in another store
  * @param amendment present once {@code amend} has changed the layouts
- * @param windowEnded an approver has ended the window early. Only agents are told so here: the log has the approval.
  */
 public record MigrationOrders(
         Plan plan,
@@ -30,59 +28,10 @@ public record MigrationOrders(
         boolean closeNewTables,
         boolean cancelBlockers,
         @Nullable MoveOrders move,
-        @Nullable Amendment amendment,
-        boolean windowEnded) {
+        @Nullable Amendment amendment) {
     public MigrationOrders {
         // A move of the second release names no choice, and waited.
         plan = move == null ? plan.asStored() : plan.whenDownOr(WhenDown.WAIT);
-    }
-
-    public MigrationOrders(
-            Plan plan,
-            Layout layout,
-            Stage stage,
-            boolean paused,
-            Throttle throttle,
-            long verifyRound,
-            @Nullable RepairSource repair,
-            boolean closeNewTables,
-            boolean cancelBlockers,
-            @Nullable MoveOrders move,
-            @Nullable Amendment amendment) {
-        this(
-                plan,
-                layout,
-                stage,
-                paused,
-                throttle,
-                verifyRound,
-                repair,
-                closeNewTables,
-                cancelBlockers,
-                move,
-                amendment,
-                false);
-    }
-
-    public MigrationOrders withWindowEnded(boolean ended) {
-        return new MigrationOrders(
-                plan,
-                layout,
-                stage,
-                paused,
-                throttle,
-                verifyRound,
-                repair,
-                closeNewTables,
-                cancelBlockers,
-                move,
-                amendment,
-                ended);
-    }
-
-    /** How long the window lasts. */
-    public Duration reversibleFor() {
-        return windowEnded ? Duration.ZERO : plan.reversibleFor();
     }
 
     /** Which of the two layouts the stores should hold. */

@@ -46,20 +46,6 @@ public record MoveFacts(
         this(alone, leftovers, writers, false);
     }
 
-    public MoveFacts withLastMark(@Nullable LinkMark mark) {
-        return new MoveFacts(
-                alone,
-                leftovers,
-                writers,
-                suspended,
-                newIsBlank,
-                oldDiskAt,
-                newIsReconciled,
-                mark,
-                oldFingerprint,
-                leftBehind);
-    }
-
     public MoveFacts withNewStoreBlank() {
         return new MoveFacts(
                 alone, leftovers, writers, suspended, true, oldDiskAt, false, lastMark, oldFingerprint, leftBehind);

@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  * @param oldBoot for a link whose old server answered, the name of that server's run, also when {@code facts} is absent
  * @param oldEpoch the highest epoch on that run's disk, if the look could not join it with the new server's
  * @param mark the last one that this agent has set in both stores of a link
- * @param markOfNewAlone the last one on the disk of a link's new server, if that serves and answers while the old one does not
  */
 public record ShardReport(
         String dataset,
@@ -25,22 +24,7 @@ public record ShardReport(
         ShardProgress progress,
         @Nullable String oldBoot,
         @Nullable Epoch oldEpoch,
-        @Nullable LinkMark mark,
-        @Nullable LinkMark markOfNewAlone) {
-
-    public ShardReport(
-            String dataset,
-            int shard,
-            long look,
-            Epoch ordersEpoch,
-            @Nullable ShardFacts facts,
-            boolean released,
-            ShardProgress progress,
-            @Nullable String oldBoot,
-            @Nullable Epoch oldEpoch,
-            @Nullable LinkMark mark) {
-        this(dataset, shard, look, ordersEpoch, facts, released, progress, oldBoot, oldEpoch, mark, null);
-    }
+        @Nullable LinkMark mark) {
 
     public ShardReport(
             String dataset,

@@ -101,7 +101,6 @@ final class Disk {
         String boot = "";
         Epoch admittedAt = Epoch.NONE;
         Epoch readmit = Epoch.NONE;
-        Epoch givenUpAt = Epoch.NONE;
         boolean reconciling;
         boolean doubt = true;
         List<Fence> fences = Stream.generate(Fence::new).limit(Slicing.BUCKETS).toList();

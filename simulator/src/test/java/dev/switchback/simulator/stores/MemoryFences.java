@@ -47,13 +47,6 @@ record MemoryFences(MemorySide side) implements Fences {
     }
 
     @Override
-    public boolean giveUpOldStore(Epoch epoch, String boot) {
-        boolean due = boot.equals(side.disk().boot) && !side.link().givenUpAt.isAfter(epoch);
-        side.link().givenUpAt = due ? epoch : side.link().givenUpAt;
-        return due;
-    }
-
-    @Override
     public Standing endReadmit(Epoch epoch, Standing other) {
         Disk.Link link = side.validLink();
         if (link.readmit.equals(epoch) && link.reconciling) {
@@ -205,7 +198,6 @@ record MemoryFences(MemorySide side) implements Fences {
 
     private boolean mayRecord(Epoch epoch, String boot) {
         return boot.equals(side.disk().boot)
-                && !side.link().givenUpAt.isAfter(epoch)
                 && side.link().fences.stream().allMatch(fence -> epoch.isAfter(fence.epoch));
     }
 

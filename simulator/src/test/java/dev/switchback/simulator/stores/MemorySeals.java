@@ -1,6 +1,5 @@
 package dev.switchback.simulator.stores;
 
-import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.data.Seal;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.Seals;
@@ -31,7 +30,7 @@ record MemorySeals(MemorySide side) implements Seals {
         }
         return new InFlight(
                 link.admittedAt,
-                side.disk().isValid(link) && link.givenUpAt.equals(Epoch.NONE)
+                side.disk().isValid(link)
                         ? link.fences.stream().map(fence -> fence.epoch).toList()
                         : List.of(),
                 found,

@@ -66,12 +66,6 @@ public interface Fences {
     /** Makes it the mirror of every slice, if {@code boot} is the running one. */
     Standing beginReadmit(Epoch epoch, String boot, LockAttempt attempt);
 
-    /**
-     * In the new store, before the readmit of this epoch that needs no other, and if {@code boot} is the running one. Says whether it is. From then on no
-     * drain ends there and no earlier readmit begins, so nobody learns what only the old store has. It waits for no transaction.
-     */
-    boolean giveUpOldStore(Epoch epoch, String boot);
-
     /** Records that it has been reconciled, and moves its sequences past what the other store has seen of them. */
     Standing endReadmit(Epoch epoch, Standing other);
 

@@ -30,11 +30,6 @@ public record Standing(
         return !sequences.equals("{}");
     }
 
-    /** What the other store would say of the sequences, if it knew just what this one does. */
-    public Standing withSequencesAsItsPeerHasThem() {
-        return new Standing(valid, readmit, reconciling, fences, peerSequences, sequences);
-    }
-
     /** An old store that serves while the new one has yet to catch up. It stays so through a restart. */
     public boolean suspended() {
         return reconciling && fences.stream().allMatch(Fence::authority);

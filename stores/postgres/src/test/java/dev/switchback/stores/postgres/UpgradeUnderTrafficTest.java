@@ -18,7 +18,6 @@ class UpgradeUnderTrafficTest {
     private static final Names NAMES = Names.of(Fixtures.DATASET);
 
     private static final String AS_OF_THAT_RELEASE = """
-            ALTER TABLE ${move}.links DROP given_up_at CASCADE;
             DROP TABLE ${move}.drawing, ${state}.type_numbers CASCADE;
             DO $$ BEGIN
               EXECUTE (SELECT 'DROP SEQUENCE ' || string_agg(oid::regclass::text, ', ') || ' CASCADE' FROM pg_class

@@ -18,10 +18,9 @@ import java.util.Optional;
 public final class UnfedAuthority {
     private UnfedAuthority() {}
 
-    /** False while some of its records have changed with no write, and the old store lacks that, and once it has given an old shard up. */
+    /** False while some of its records have changed with no write, and the old store lacks that. */
     public static boolean readsAsMirrored(Session session, Names names) {
-        return !hasGoneOn(session, names)
-                && session.isTrue(names.template()
+        return session.isTrue(names.template()
                         .with("wasAlwaysCaptured", AttachedPartitions.wasAlwaysCaptured(names.template()))
                         .with(
                                 "captured",
@@ -32,12 +31,6 @@ public final class UnfedAuthority {
                 && !(session.hasRelation(names.code() + ".owed")
                         && session.isTrue(names.template().render("index/feed_sources#owes_arrivals")))
                 && !hasUncarriedLoads(session, names);
-    }
-
-    private static boolean hasGoneOn(Session session, Names names) {
-        return !session.hasSchema(names.move())
-                || session.isTrue(names.template().fill("SELECT EXISTS (SELECT FROM ${move}.links l WHERE ")
-                        + names.template().render("move/move_fences#has_given_up") + ")");
     }
 
     /** In any link of the store. What an upgrade only presumes does not count. */

@@ -17,9 +17,6 @@ import java.util.List;
 public record StoredSchema(String name, String formatTable, List<List<String>> upgrades) {
     public static final int FIRST_FORMAT = 1;
 
-    /** The one step that locks tables which traffic uses. It does nothing the second time. */
-    private static final String MOVE_COLUMNS = "move_5_columns";
-
     private static final List<String> TO_SHARD_2 = List.of(
             // One step a line, in the order in which they run.
             "shard_2_gathered", "shard_2_direct_writers", "shard_2_unvalidated");
@@ -56,9 +53,7 @@ public record StoredSchema(String name, String formatTable, List<List<String>> u
             // One step a line, in the order in which they run.
             "move_4_listeners", "move_4_drawing", "move_4_slots");
 
-    private static final List<String> TO_MOVE_5 = List.of(
-            // One step a line, in the order in which they run.
-            MOVE_COLUMNS);
+    private static final List<String> TO_MOVE_5 = List.of();
 
     public static StoredSchema ofShard(Names names) {
         return new StoredSchema(names.state(), "state", List.of(TO_SHARD_2, TO_SHARD_3, TO_SHARD_4));
@@ -66,21 +61,6 @@ public record StoredSchema(String name, String formatTable, List<List<String>> u
 
     public static StoredSchema ofMove(Names names) {
         return new StoredSchema(names.move(), "move", List.of(TO_MOVE_2, TO_MOVE_3, TO_MOVE_4, TO_MOVE_5));
-    }
-
-    public static boolean moveLacksColumns(Session session, Names names) {
-        return session.isTrue(
-                "SELECT NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = ?::regclass AND attname = 'given_up_at')",
-                names.move() + ".links");
-    }
-
-    /** To run before {@link #upgrade}, in a short transaction of its own that has locked {@link #tablesThatGainColumns}. */
-    public static String addingColumnsOfMove(Names names) {
-        return names.template().render("schema/" + MOVE_COLUMNS);
-    }
-
-    public static List<String> tablesThatGainColumns(Names names) {
-        return List.of(names.move() + ".move", names.move() + ".links", names.move() + ".ranges");
     }
 
     public int currentFormat() {

@@ -139,14 +139,6 @@ public final class PostgresFences implements Fences {
     }
 
     @Override
-    public boolean giveUpOldStore(Epoch epoch, String boot) {
-        try (Session session = datasetShard.server().foreground()) {
-            return !session.texts(template.render("move/move_fences#give_up_old"), epoch.value(), boot)
-                    .isEmpty();
-        }
-    }
-
-    @Override
     public Standing endReadmit(Epoch epoch, Standing other) {
         return step(
                 "end_readmit(?, ?, ?::bigint[], ?::bigint[])",

@@ -9,6 +9,7 @@ import dev.switchback.protocol.orders.MirrorFacts;
 import dev.switchback.protocol.orders.MoveFacts;
 import dev.switchback.protocol.orders.ShardFacts;
 import dev.switchback.protocol.spec.Amendment;
+import dev.switchback.protocol.spec.Plan;
 import dev.switchback.stores.api.Look;
 import dev.switchback.stores.postgres.catalog.DropTarget;
 import dev.switchback.stores.postgres.codegen.blueprint.PinnedViews;
@@ -129,7 +130,7 @@ public record Looker(DatasetShard datasetShard) {
                         installed.swapped() && namesDue.isPresent()
                                 ? List.of(namesDue.get())
                                 : seen.open() && migration != null
-                                        ? contractBlockers(session, seen, migration)
+                                        ? contractBlockers(session, seen, migration.plan())
                                         : List.of(),
                         cutoverBlockers(session, seen),
                         seen.open()
@@ -215,7 +216,7 @@ public record Looker(DatasetShard datasetShard) {
         return blockers;
     }
 
-    private List<Blocker> contractBlockers(Session session, Seen seen, MigrationOrders migration) {
+    private List<Blocker> contractBlockers(Session session, Seen seen, Plan plan) {
         Expansion expansion = Objects.requireNonNull(seen.installed().expansion());
         List<Blocker> blockers =
                 inTheWayOfDropping(session, datasetShard.names(), expansion.dropped(), expansion.strays());
@@ -226,7 +227,7 @@ public record Looker(DatasetShard datasetShard) {
         } else if (!expansion.replacements().isEmpty()) {
             blockers.addAll(inTheWayOfSwapping(session, expansion));
         }
-        long quietSeconds = quietSeconds(migration);
+        long quietSeconds = quietSeconds(plan);
         if (seen.oldLayoutQuietMillis() < quietSeconds * 1000) {
             blockers.add(Blocker.of(
                     "old_layout_written",
@@ -237,8 +238,8 @@ public record Looker(DatasetShard datasetShard) {
         return blockers;
     }
 
-    static long quietSeconds(MigrationOrders migration) {
-        return Math.max(migration.reversibleFor().toSeconds(), SHORTEST_QUIET.toSeconds());
+    static long quietSeconds(Plan plan) {
+        return Math.max(plan.reversibleFor().toSeconds(), SHORTEST_QUIET.toSeconds());
     }
 
     /** {@code strays} is a condition that finds rows which belong to no record. */

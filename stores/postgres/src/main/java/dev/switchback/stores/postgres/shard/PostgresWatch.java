@@ -61,7 +61,7 @@ public final class PostgresWatch implements Watch {
                         : datasetShard
                                 .names()
                                 .template()
-                                .with("quietMillis", Looker.quietSeconds(migration) * 1000)
+                                .with("quietMillis", Looker.quietSeconds(migration.plan()) * 1000)
                                 .render("jdbc/pulse#glance_at_mirror"));
     }
 

@@ -26,9 +26,7 @@ import dev.switchback.stores.postgres.model.KeptAmendment;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.model.Moving;
 import dev.switchback.stores.postgres.model.Redefinition;
-import dev.switchback.stores.postgres.model.StoredSchema;
 import dev.switchback.stores.postgres.shard.DatasetShard.LockMode;
-import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.util.List;
 import java.util.Objects;
@@ -84,7 +82,6 @@ public record Regeneration(
         List<AddedColumn> missing;
         boolean restarted;
         boolean mayBeEarlier;
-        boolean lacksOwnColumns;
         Annexes annexes;
         try (Session session = datasetShard.server().brief()) {
             stamp = CodeVersion.read(session, datasetShard.names());
@@ -98,7 +95,6 @@ public record Regeneration(
             annexes = Annexes.read(session, datasetShard, installed, move);
             annexes.create();
             missing = missingColumns(session);
-            lacksOwnColumns = move != null && StoredSchema.moveLacksColumns(session, datasetShard.names());
             restarted = hasRestarted(session, installed);
             mayBeEarlier = restarted
                     && !new Changes(session, datasetShard.names())
@@ -113,18 +109,15 @@ public record Regeneration(
                 new LostSequences(datasetShard, move).make(stamp.amendment());
             }
         }
-        if (lacksOwnColumns) {
-            Names names = datasetShard.names();
-            addColumns(
-                    installed,
-                    StoredSchema.tablesThatGainColumns(names),
-                    StoredSchema.addingColumnsOfMove(names),
-                    attempt);
-        }
         if (!missing.isEmpty()) {
+            // By itself, because it locks readers out too. The present functions go on as if the columns were not
+            // there.
             List<String> tables =
                     missing.stream().map(AddedColumn::table).distinct().toList();
-            addColumns(installed, tables, Sql.lines(missing, AddedColumn::statement), attempt);
+            datasetShard.stepFrom(installed, tables, LockMode.EVERYONE, session -> {
+                session.commit(datasetShard.lock(tables, LockMode.EVERYONE, attempt)
+                        + Sql.lines(missing, AddedColumn::statement));
+            });
         }
         if (amends(stamp)) {
             // Each old shard had the amended rules when amend looked, so one that differs is on an earlier disk.
@@ -143,15 +136,6 @@ public record Regeneration(
                     .find(attempt, Alteration.of(amendment).droppedColumns());
         }
         return Optional.of(stamp);
-    }
-
-    /** By itself, because it locks readers out too. The present functions go on as if the columns were not there. */
-    private void addColumns(Installed installed, List<String> tables, String statements, LockAttempt attempt) {
-        datasetShard.stepFrom(
-                installed,
-                tables,
-                LockMode.EVERYONE,
-                session -> session.commit(datasetShard.lock(tables, LockMode.EVERYONE, attempt) + statements));
     }
 
     /** Commits the session's transaction, unless the functions have to wait. */

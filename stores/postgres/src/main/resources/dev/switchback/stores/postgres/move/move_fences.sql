@@ -87,8 +87,7 @@ END $switchback$;
 -- The only way for a fence to become valid. It takes only the run that the controllers named, and says if it did.
 CREATE FUNCTION ${code}.record_run(_link integer, _epoch bigint, _boot text) RETURNS boolean LANGUAGE plpgsql AS $switchback$
 BEGIN
-  IF _boot IS DISTINCT FROM (SELECT token FROM ${code}.running) OR EXISTS (SELECT FROM ${move}.fences WHERE link = _link AND epoch >= _epoch)
-     OR EXISTS (SELECT FROM ${move}.links WHERE link = _link AND given_up_at > _epoch) THEN
+  IF _boot IS DISTINCT FROM (SELECT token FROM ${code}.running) OR EXISTS (SELECT FROM ${move}.fences WHERE link = _link AND epoch >= _epoch) THEN
     RETURN false;
   END IF;
   PERFORM ${code}.doubt_refreshes(_epoch) WHERE NOT EXISTS (SELECT FROM ${move}.fences WHERE boot = _boot);
@@ -414,15 +413,6 @@ SELECT l.readmit, l.reconciling,
        (SELECT json_agg(f ORDER BY bucket) FROM (SELECT bucket, epoch, authority, alone, declined FROM ${move}.fences WHERE link = l.link) f) AS fences,
        ${code}.sequences()::text AS sequences, coalesce(l.peer_sequences, '{}')::text AS peer_sequences
 FROM ${move}.links l WHERE l.link = ${link}
-
--- name: give_up_old
--- The fences stay as they are, since a prepared transaction may have locked them.
-UPDATE ${move}.links SET given_up_at = given.epoch FROM (SELECT ?::bigint AS epoch) given
-WHERE link = ${link} AND (given_up_at > given.epoch) IS NOT TRUE AND ? = (SELECT token FROM ${code}.running) RETURNING link
-
--- name: has_given_up
--- Of the link l. The column is missing until an earlier release's schema has been upgraded.
-(to_jsonb(l) ->> 'given_up_at' IS NOT NULL)
 
 -- name: is_whole
 SELECT bool_and(${code}.holds_every_record(link)) IS TRUE FROM ${move}.links

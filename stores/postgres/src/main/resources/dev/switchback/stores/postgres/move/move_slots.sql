@@ -494,7 +494,7 @@ END $switchback$;
 SELECT run, xid, state, millis, slot, ${runOfServer}, link FROM ${unended}
 
 -- name: fences
-SELECT admitted_at, ARRAY(SELECT epoch FROM ${code}.valid_fences f WHERE f.link = l.link AND NOT ${hasGivenUp} ORDER BY bucket),
+SELECT admitted_at, ARRAY(SELECT epoch FROM ${code}.valid_fences f WHERE f.link = l.link ORDER BY bucket),
        coalesce(pg_sequence_last_value(to_regclass(${moveName} || '.gaps')), 0), ${listenersDue},
        (SELECT note & 1023 FROM pg_sequence_last_value(to_regclass(${moveName} || '.held_up')) note
         WHERE note >> 10 > extract(epoch FROM clock_timestamp()) - 10 AND note & 1023 <> l.link), link

@@ -45,9 +45,7 @@ public final class PostgresSeals implements Seals {
         look = template.with("unended", template.fill("${code}.with_unfinished(?::integer[])"))
                 .render("move/move_slots#look");
         listeners = new DirectListeners(datasetShard.server(), template);
-        fences = template.with("listenersDue", listeners.dueSql())
-                .with("hasGivenUp", template.render("move/move_fences#has_given_up"))
-                .render("move/move_slots#fences");
+        fences = template.with("listenersDue", listeners.dueSql()).render("move/move_slots#fences");
     }
 
     @Override
