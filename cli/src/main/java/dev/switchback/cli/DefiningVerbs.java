@@ -1,14 +1,10 @@
 package dev.switchback.cli;
 
-import dev.switchback.cli.files.RedactedUrl;
 import dev.switchback.cli.files.SearchStoreDefinition;
 import dev.switchback.cli.files.ServiceFile;
 import dev.switchback.cli.files.StoreDefinition;
-import dev.switchback.fleet.LoneProcess;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.spec.ServiceSpec;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -53,30 +49,10 @@ final class DefiningVerbs {
             try {
                 return SearchStoreDefinition.isUrl(urls.getFirst())
                         ? define(SearchStoreDefinition.of(nameOrFile, urls))
-                        : defineKeepingPasswords(StoreDefinition.of(nameOrFile, urls));
+                        : define(StoreDefinition.of(nameOrFile, urls));
             } catch (IllegalArgumentException refused) {
                 throw misuse(String.valueOf(refused.getMessage()));
             }
-        }
-
-        /** The agent of {@code serve} reads them from its folder, where that of its first URL is. */
-        private Command defineKeepingPasswords(StoreDefinition store) {
-            Path served = root().servedDir()
-                    .filter(dir -> LoneProcess.pgpassOf(dir).isPresent())
-                    .orElse(null);
-            if (served == null || dryRun) {
-                return define(store);
-            }
-            try {
-                LoneProcess.keepPasswords(
-                        served,
-                        urls.stream()
-                                .flatMap(url -> RedactedUrl.pgpassLines(url).stream())
-                                .toList());
-            } catch (IOException failed) {
-                throw new UncheckedIOException("cannot use the folder " + served, failed);
-            }
-            return new Command.DefineStore(store.spec());
         }
 
         private Command define(StoreDefinition store) {

@@ -25,8 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Parameters;
@@ -41,7 +39,7 @@ final class Serve extends Verb {
             This is one process, so nothing takes over if it stops. Until it runs again:
               - SQL sent straight to the database goes on, and still reaches both tables of a change within that database.
               - The copy and every command wait, rollback too.
-              - The SQL port and the record API are down, and with them an application that a move sends through them.
+              - The SQL port and the record API are down, so do not move a database with it while that matters.
             Its folder is the only record of your migrations. Save it after each step: switchback controllers backup FILE""";
 
     @Parameters(
@@ -49,9 +47,6 @@ final class Serve extends Verb {
             arity = "0..1",
             description = "The database's libpq URL, which becomes the store 'main'. It is needed only the first time.")
     private @Nullable String url;
-
-    @CommandLine.Mixin
-    private ServeOptions options;
 
     @Override
     ExitCode run() {
@@ -64,15 +59,13 @@ final class Serve extends Verb {
         List<String> passwords = fromUrl(RedactedUrl::pgpassLines).orElse(List.of());
         try (LoneProcess process = LoneProcess.open(dir);
                 RunningNodes nodes = new RunningNodes()) {
-            LoneProcess.keepPasswords(dir, passwords);
-            LoneProcess.pgpassOf(dir)
-                    .ifPresent(file -> System.setProperty("org.postgresql.pgpassfile", file.toString()));
+            process.keepPasswords(passwords);
+            if (Files.exists(process.pgpass())) {
+                System.setProperty("org.postgresql.pgpassfile", process.pgpass().toString());
+            }
             root().useDir(dir);
-            process.keep(options.appliedTo(process.addresses(), this));
             start(process, nodes);
-            SSLSocketFactory trust =
-                    root().trust().map(SSLContext::getSocketFactory).orElse(null);
-            while (!process.isReady(trust)) {
+            while (!process.isReady()) {
                 Controllers.pause(POLL);
             }
             if (store.isPresent()) {
@@ -122,29 +115,24 @@ final class Serve extends Verb {
         nodes.start(
                 "agent", agent, () -> AgentNode.start(agent, List.of(), new PostgresDriver(), new OpenSearchDriver()));
         NodeConfig router = config(process, "router-0", at.router());
-        URI sql = URI.create(at.url(at.sql()));
-        SqlPort.Options port =
-                new SqlPort.Options(new InetSocketAddress(sql.getHost(), sql.getPort()), ServeOptions.passwordsOf(at));
+        URI sql = onLoopback(at.sql());
+        SqlPort.Options port = new SqlPort.Options(new InetSocketAddress(sql.getHost(), sql.getPort()), Map.of());
         nodes.start("router", router, () -> RouterNode.start(router, port));
     }
 
     private NodeConfig config(LoneProcess process, String name, String address) {
         Switchback.Cluster cluster = root().cluster();
-        LoneProcess.Addresses at = process.addresses();
         return new NodeConfig(
-                name,
-                URI.create(at.url(address)),
-                cluster.controllers(),
-                cluster.token(),
-                null,
-                ServeOptions.tlsOf(at),
-                process.data(name));
+                name, onLoopback(address), cluster.controllers(), cluster.token(), null, null, process.data(name));
+    }
+
+    private static URI onLoopback(String address) {
+        return URI.create("http://" + address);
     }
 
     private String describe(Path dir, FleetInfo info) {
         String command = "switchback" + (root().homeDir().filter(dir::equals).isPresent() ? "" : " --dir " + dir);
-        return "serving from " + dir + "\nSQL port: " + info.sql().getFirst() + "\nrecord API: "
-                + info.routers().getFirst() + "\nconsole: " + info.controllers().getFirst() + "/console/\ntoken file: "
+        return "serving from " + dir + "\nconsole: " + info.controllers().getFirst() + "/console/\ntoken file: "
                 + info.tokenFile() + "\nnext: " + command + " start --wait --alter 'ALTER TABLE ...'";
     }
 }

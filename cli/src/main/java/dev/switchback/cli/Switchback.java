@@ -174,21 +174,7 @@ final class Switchback {
     }
 
     Optional<Path> authorities() {
-        return givenAuthorities().or(() -> servedDir().flatMap(LoneProcess::authoritiesOf));
-    }
-
-    Optional<Path> givenAuthorities() {
         return surroundings.file(authorities, "SWITCHBACK_TLS_CA");
-    }
-
-    /** The folder of {@code serve}, if that is the cluster which this command goes to. */
-    Optional<Path> servedDir() {
-        return dirInUse().filter(folder -> controllerAddresses().isEmpty() && LoneProcess.isIn(folder));
-    }
-
-    private Optional<String> controllerAddresses() {
-        return Optional.ofNullable(controllers)
-                .or(() -> surroundings.variable("SWITCHBACK_CONTROLLERS").filter(_ -> dir == null));
     }
 
     Optional<Path> nodeData(@Nullable Path flag) {
@@ -210,7 +196,10 @@ final class Switchback {
     /** A flag wins over any variable; at the same level, the controllers' addresses win over a folder. */
     Cluster cluster() {
         Optional<Path> token = Optional.ofNullable(tokenFile);
-        Optional<String> addresses = controllerAddresses();
+        Optional<String> addresses = Optional.ofNullable(controllers);
+        if (dir == null) {
+            addresses = addresses.or(() -> surroundings.variable("SWITCHBACK_CONTROLLERS"));
+        }
         if (addresses.isEmpty()) {
             FleetInfo fleet = Fleet.info(dirInUse()
                     .orElseThrow(() -> misuse("name the cluster with --dir, or --controllers and --token-file")));

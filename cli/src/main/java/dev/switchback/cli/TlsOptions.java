@@ -22,25 +22,19 @@ final class TlsOptions {
     @Option(names = "--tls-key", paramLabel = "FILE", description = "Its private key, as PEM (SWITCHBACK_TLS_KEY).")
     private @Nullable Path key;
 
-    /** The certificate, the key and the authorities, or none. */
-    List<Path> files(Verb verb) {
+    /** Null for a plain node. {@code urls} are its own and the controllers', which must agree with that. */
+    @Nullable
+    NodeTls read(Verb verb, List<URI> urls) {
         ProcessContext surroundings = verb.root().surroundings;
         List<Path> files = Stream.of(
                         surroundings.file(certificate, "SWITCHBACK_TLS_CERT"),
                         surroundings.file(key, "SWITCHBACK_TLS_KEY"),
-                        verb.root().givenAuthorities())
+                        verb.root().authorities())
                 .flatMap(Optional::stream)
                 .toList();
         if (!files.isEmpty() && files.size() < 3) {
             throw verb.misuse("a node takes --tls-cert, --tls-key and --tls-ca together");
         }
-        return files;
-    }
-
-    /** Null for a plain node. {@code urls} are its own and the controllers', which must agree with that. */
-    @Nullable
-    NodeTls read(Verb verb, List<URI> urls) {
-        List<Path> files = files(verb);
         for (URI url : urls) {
             if (url.getScheme().equals("https") == files.isEmpty()) {
                 throw verb.misuse(

@@ -2,10 +2,8 @@ package dev.switchback.cli;
 
 import dev.switchback.cli.files.SearchStoreDefinition;
 import dev.switchback.cli.files.StoreDefinition;
-import dev.switchback.fleet.LoneProcess;
 import dev.switchback.protocol.search.SearchStoreSpec;
 import dev.switchback.protocol.spec.StoreSpec;
-import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
@@ -44,12 +42,8 @@ abstract class Verb implements Callable<Integer> {
     /** The store that goes to the controllers, with a word on any passwords that do not. */
     final @Nullable StoreSpec toSend(@Nullable StoreDefinition store) {
         if (store != null && store.hadPasswords()) {
-            String file = root().servedDir()
-                    .flatMap(LoneProcess::pgpassOf)
-                    .map(Path::toString)
-                    .orElse("PGPASSFILE or ~/.pgpass");
             output().note("note: the passwords of store " + store.spec().name()
-                    + " are not sent; agents read theirs from their pgpass file (" + file + ")");
+                    + " are not sent; agents read theirs from their pgpass file (PGPASSFILE or ~/.pgpass)");
         }
         return store == null ? null : store.spec();
     }

@@ -6,10 +6,8 @@ import dev.switchback.protocol.operator.MigrationStatus;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -79,53 +77,6 @@ class ProcessTest extends CliFixture {
                 serve.destroyForcibly().waitFor();
             }
         }
-    }
-
-    @Test
-    void serveListensWhereItIsToldWithTlsAndRemembersThat() throws Exception {
-        variables.clear();
-        Path tls = dir.resolve("tls");
-        assertThat(new ProcessBuilder("../bin/make-certs", tls.toString(), "127.0.0.2")
-                        .start()
-                        .waitFor())
-                .isZero();
-        String folder = dir.resolve("served").toString();
-        String url = "postgresql://app:first@127.0.0.1:" + freePort() + "/shop";
-        int port = freePort();
-        String[] told = {
-            "serve",
-            url,
-            "--dir",
-            folder,
-            "--sql-listen",
-            "127.0.0.2:" + port,
-            "--tls-cert",
-            tls + "/127.0.0.2.pem",
-            "--tls-key",
-            tls + "/127.0.0.2.key",
-            "--tls-ca",
-            tls + "/ca.pem"
-        };
-        for (String[] words : List.of(told, new String[] {"serve", "--dir", folder})) {
-            Process serve = launch(words);
-            try {
-                assertThat(serve.inputReader().lines().limit(4))
-                        .contains("SQL port: 127.0.0.2:" + port)
-                        .anyMatch(line -> line.startsWith("console: https://127.0.0.2:"));
-                try (Socket sql = new Socket("127.0.0.2", port)) {
-                    sql.getOutputStream().write(HexFormat.of().parseHex("0000000804d2162f"));
-                    assertThat(sql.getInputStream().read())
-                            .as("the answer to a request for TLS")
-                            .isEqualTo('S');
-                }
-                assertThat(run("store next postgresql://app:second@127.0.0.1:1/shop --dir " + folder)
-                                .exitCode())
-                        .isZero();
-            } finally {
-                serve.destroyForcibly().waitFor();
-            }
-        }
-        assertThat(Files.readString(Path.of(folder, "pgpass"))).contains(":first", ":second");
     }
 
     private Process launch(String... args) throws IOException {

@@ -3,19 +3,15 @@ package dev.switchback.fleet;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.ProblemException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import javax.net.ssl.SSLSocketFactory;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The folder of a controller, an agent and a router that share one process. It is laid out as a fleet's is, so
@@ -28,25 +24,10 @@ public final class LoneProcess implements AutoCloseable {
 
     private final Folder folder;
     private final FileChannel lock;
-    private Addresses addresses;
+    private final Addresses addresses;
 
-    /** Each is {@code host:port}, and stays the same across restarts until it is given anew. So do the files. */
-    public record Addresses(
-            int format,
-            String controller,
-            String raft,
-            String agent,
-            String router,
-            String sql,
-            @Nullable Tls tls,
-            @Nullable String sqlPasswords) {
-        public String url(String address) {
-            return (tls == null ? "http://" : "https://") + address;
-        }
-    }
-
-    /** Absolute paths of PEM files. */
-    public record Tls(String certificate, String key, String authorities) {}
+    /** Each is {@code host:port}, and stays the same across restarts. */
+    public record Addresses(int format, String controller, String raft, String agent, String router, String sql) {}
 
     private LoneProcess(Folder folder, FileChannel lock, Addresses addresses) {
         this.folder = folder;
@@ -90,45 +71,29 @@ public final class LoneProcess implements AutoCloseable {
         return addresses;
     }
 
-    public void keep(Addresses next) throws IOException {
-        write(folder, next);
-        addresses = next;
-    }
-
-    /** The authority of its certificate, if it has one. */
-    public static Optional<Path> authoritiesOf(Path dir) {
-        try {
-            return Optional.ofNullable(read(new Folder(dir)).tls()).map(tls -> Path.of(tls.authorities()));
-        } catch (IOException unreadable) {
-            throw new UncheckedIOException(unreadable);
-        }
-    }
-
-    /** The file from which the process in this folder reads the stores' passwords, unless it leaves that to the driver. */
-    public static Optional<Path> pgpassOf(Path dir) {
-        return Optional.of(new Folder(dir).pgpass()).filter(file -> isIn(dir) && Files.exists(file));
-    }
-
     public Path data(String node) {
         return folder.data(node);
     }
 
+    public Path pgpass() {
+        return folder.pgpass();
+    }
+
     /** Puts these lines of a pgpass file before the others, since the first that matches counts. */
-    public static void keepPasswords(Path dir, List<String> lines) throws IOException {
-        Path pgpass = new Folder(dir).pgpass();
-        List<String> earlier = Files.exists(pgpass) ? Files.readAllLines(pgpass) : List.of();
+    public void keepPasswords(List<String> lines) throws IOException {
+        List<String> earlier = Files.exists(pgpass()) ? Files.readAllLines(pgpass()) : List.of();
         if (!lines.isEmpty()) {
             Folder.writePrivately(
-                    pgpass,
+                    pgpass(),
                     Stream.concat(lines.stream(), earlier.stream())
                             .distinct()
                             .collect(Collectors.joining("\n", "", "\n")));
         }
     }
 
-    public boolean isReady(@Nullable SSLSocketFactory trust) {
+    public boolean isReady() {
         return Stream.of(addresses.controller(), addresses.agent(), addresses.router())
-                .allMatch(node -> Launcher.answers(addresses.url(node) + "/readyz", trust));
+                .allMatch(node -> Launcher.answers(url(node) + "/readyz"));
     }
 
     @Override
@@ -142,10 +107,10 @@ public final class LoneProcess implements AutoCloseable {
                 Map.of(),
                 null,
                 List.of(),
-                List.of(at.url(at.router())),
+                List.of(url(at.router())),
                 List.of(at.sql()),
-                List.of(at.url(at.controller())),
-                List.of(at.url(at.agent())),
+                List.of(url(at.controller())),
+                List.of(url(at.agent())),
                 folder.token().toString(),
                 Daemon.alive(folder, NAME).stream()
                         .map(daemon -> new FleetProcess(NAME, NAME, daemon.pid()))
@@ -174,15 +139,10 @@ public final class LoneProcess implements AutoCloseable {
         folder.requireUnused();
         try (Ports ports = new Ports()) {
             Supplier<String> next = () -> Member.HOST + ":" + ports.next();
-            write(
-                    folder,
-                    new Addresses(FORMAT, next.get(), next.get(), next.get(), next.get(), next.get(), null, null));
+            Addresses fresh = new Addresses(FORMAT, next.get(), next.get(), next.get(), next.get(), next.get());
+            Folder.writePrivately(
+                    fileIn(folder), Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(fresh) + "\n");
         }
-    }
-
-    private static void write(Folder folder, Addresses addresses) throws IOException {
-        Folder.writePrivately(
-                fileIn(folder), Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(addresses) + "\n");
     }
 
     private static Addresses read(Folder folder) throws IOException {
@@ -191,5 +151,9 @@ public final class LoneProcess implements AutoCloseable {
 
     private static Path fileIn(Folder folder) {
         return folder.root().resolve("serve.json");
+    }
+
+    private static String url(String address) {
+        return "http://" + address;
     }
 }
