@@ -17,6 +17,7 @@ import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.jdbc.ChangePoller;
 import dev.switchback.stores.postgres.jdbc.Server;
+import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.jdbc.Subjects;
 import dev.switchback.stores.postgres.jdbc.Unconfirmed;
 import dev.switchback.stores.postgres.move.PostgresSide;
@@ -36,6 +37,8 @@ import java.util.concurrent.FutureTask;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import tools.jackson.databind.JsonNode;
 
 /** A commit whose wait for a synchronous standby is cancelled succeeds with only a warning, and acknowledges nothing. */
@@ -76,6 +79,32 @@ class CancelledCommitTest {
                 }
             }
         });
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"STOCK", "POOLED"})
+    void aSessionThatIsOpenFollowsTheServersSetting(Hosting hosting) throws Throwable {
+        hosting.run(() -> OwnServers.run(() -> {
+            try (Database database = new Database("");
+                    Server server = new Server(database.url());
+                    Session session = server.apart()) {
+                for (String value : List.of("local", "on", "off", "remote_write", "remote_apply", "off", "local")) {
+                    database.alterAsSuperuser("ALTER SYSTEM SET synchronous_commit = " + value);
+                    database.alterAsSuperuser("SELECT pg_reload_conf()");
+                    while (!database.texts("SHOW synchronous_commit").contains(value)) {
+                        Thread.sleep(1);
+                    }
+                    List<String> expected = List.of(value.equals("off") ? "on" : value);
+
+                    assertThat(session.texts("SHOW synchronous_commit")).isEqualTo(expected);
+                    // As a trigger, or another client of a pooler, may.
+                    session.execute("SET synchronous_commit = off");
+                    assertThat(session.begin("").texts("SHOW synchronous_commit"))
+                            .isEqualTo(expected);
+                    session.commit("RESET synchronous_commit;");
+                }
+            }
+        }));
     }
 
     @Test

@@ -43,8 +43,7 @@ class LostCallsTest {
                         forgetful.login().getJdbcUrl() + "&ApplicationName=switchback",
                         forgetful.login().getUsername(),
                         null);
-                Session work =
-                        lostCalls.watch(new Session(connection, new SessionSettings(pooled ? "SELECT 1;" : "")))) {
+                Session work = lostCalls.watch(new Session(connection, new SessionSettings(pooled, "SELECT 1;")))) {
             database.alter("SELECT pg_advisory_lock(1)");
             CompletableFuture<Void> slow = CompletableFuture.runAsync(
                     () -> work.execute("SELECT pg_advisory_xact_lock(1)"), Thread::startVirtualThread);

@@ -27,7 +27,7 @@ import org.postgresql.util.PGobject;
 public final class Session implements AutoCloseable {
     /** Behind a pooler these run under the role's defaults. */
     private static final Pattern NEVER_IN_A_TRANSACTION =
-            Pattern.compile("\\s*(VACUUM|(CREATE|CREATE UNIQUE|DROP) INDEX CONCURRENTLY)\\b");
+            Pattern.compile("\\s*(VACUUM|(CREATE|CREATE UNIQUE|DROP|REINDEX) INDEX CONCURRENTLY)\\b");
 
     /** A query of more characters takes milliseconds to plan, so the server keeps it from its first run. */
     private static final int DEAR_TO_PLAN = 1_000;
@@ -297,13 +297,13 @@ public final class Session implements AutoCloseable {
         T with(String text) throws SQLException;
     }
 
-    /** Behind a pooler, lone statements go out in a transaction that carries our settings, still in one round trip. */
+    /** Lone statements go out in a transaction that begins with our settings, still in one round trip. */
     private <T> T run(String sql, Call<T> call) {
         boolean wrapped = needsTransaction(sql);
         try (var _ = watched()) {
             return call.with(wrapped ? inATransaction(sql) : sql);
         } catch (SQLException e) {
-            if (wrapped) {
+            if (wrapped && isPooled()) {
                 rollBackAfter(e);
             }
             if (watchesRoom) {
@@ -316,6 +316,9 @@ public final class Session implements AutoCloseable {
 
     /** A foothold's open transaction is ended first, since its time would be that of the last call. */
     private String inATransaction(String sql) throws SQLException {
+        if (!isPooled()) {
+            return settings.eachTransaction() + sql;
+        }
         return (keepsItsPlace && isInTransaction(connection)
                         ? "ROLLBACK AND CHAIN;\n" + settings.eachTransaction()
                         : opening(""))
@@ -341,7 +344,7 @@ public final class Session implements AutoCloseable {
     }
 
     private boolean needsTransaction(String sql) {
-        return isPooled() && !began && !NEVER_IN_A_TRANSACTION.matcher(sql).lookingAt();
+        return !began && !NEVER_IN_A_TRANSACTION.matcher(sql).lookingAt();
     }
 
     /** Of two isolation levels, the later one counts. */
@@ -351,9 +354,11 @@ public final class Session implements AutoCloseable {
 
     private ResultSet resultOf(String sql, Statement executed) throws SQLException {
         if (needsTransaction(sql)) {
-            // Past those of the opening's two statements.
+            // Past those of the settings, and of a BEGIN.
             executed.getMoreResults();
-            executed.getMoreResults();
+            if (isPooled()) {
+                executed.getMoreResults();
+            }
         }
         return Objects.requireNonNull(executed.getResultSet(), "the statement is no query");
     }

@@ -12,12 +12,17 @@ import org.postgresql.PGConnection;
 /**
  * Gives a connection the settings of session.sql. A server session of our own gets them once. Behind a pooler each
  * transaction may run in another session, which then goes to someone else, so there they last for one transaction, and
- * no statement is prepared under a name.
+ * no statement is prepared under a name. How a commit waits is decided anew in each transaction either way.
  *
- * @param eachTransaction the statement that must begin every transaction, or nothing if the session is our own
+ * @param eachTransaction the statement that must begin every transaction
  */
-public record SessionSettings(String eachTransaction) {
-    private static final SessionSettings OWN_SESSION = new SessionSettings("");
+public record SessionSettings(boolean isPooled, String eachTransaction) {
+    /** Its choice lasts until the next one, and so also holds for a statement that can run in no transaction. */
+    private static final SessionSettings OWN_SESSION =
+            new SessionSettings(false, "SELECT " + durability(false) + ";\n");
+
+    /** Nothing may be left in a session that may be a pooler's. */
+    private static final SessionSettings UNKNOWN = new SessionSettings(false, "SELECT;\n");
 
     /** The name of a setting that is on in a server session which no pooler hands to others. */
     public static final String OWN_SESSION_MARK = "switchback.own_session";
@@ -31,21 +36,24 @@ public record SessionSettings(String eachTransaction) {
         PGConnection driver = connection.unwrap(PGConnection.class);
         SessionSettings settings = KNOWN.get(driver);
         if (settings == null) {
-            Session session = new Session(connection, OWN_SESSION);
+            Session session = new Session(connection, UNKNOWN);
             settings = session.promptly(() -> establish(session, driver));
             KNOWN.put(driver, settings);
         }
         return settings;
     }
 
-    boolean isPooled() {
-        return !eachTransaction.isEmpty();
+    private static String durability(boolean isLocal) {
+        return new SqlTemplate()
+                .with("isLocal", String.valueOf(isLocal))
+                .render("jdbc/session#durability")
+                .strip();
     }
 
     /** Behind a pooler, each transaction also begins with this expression. */
     SessionSettings requiring(String expression) {
-        return isPooled()
-                ? new SessionSettings("SELECT " + expression + "," + eachTransaction.substring("SELECT".length()))
+        return isPooled
+                ? new SessionSettings(true, "SELECT " + expression + "," + eachTransaction.substring("SELECT".length()))
                 : this;
     }
 
@@ -60,7 +68,7 @@ public record SessionSettings(String eachTransaction) {
                         each -> "pg_catalog.set_config(%s, %s, %s)"
                                 .formatted(Sql.literal(each.name()), Sql.literal(each.value()), pooled));
         if (pooled) {
-            return new SessionSettings(set + ";\n");
+            return new SessionSettings(true, set + ", " + durability(true) + ";\n");
         }
         session.execute(set + "; SET " + OWN_SESSION_MARK + " = on");
         driver.setPrepareThreshold(RUNS_BEFORE_PREPARING);

@@ -4,6 +4,12 @@
 -- An expression for the end of a call that fires the user's triggers, which may have hidden the server's warnings.
 CASE WHEN current_setting('client_min_messages') = 'error' THEN set_config('client_min_messages', 'warning', false) END
 
+-- name: durability
+-- An acknowledged write, and a raised fence, must be on disk, and must wait for standbys as the server's commits do now. A value that a
+-- session has set outranks every later reload. So each transaction begins with this expression, whose null goes back to the present default.
+CASE WHEN pg_catalog.set_config('synchronous_commit', NULL, ${isLocal}) OPERATOR(pg_catalog.=) ANY ('{off,on}')
+     THEN pg_catalog.set_config('synchronous_commit', 'on', ${isLocal}) END
+
 -- name: settings
 -- Each row overrides a default that a server, a database or a role may have. A setting that this release of the server
 -- lacks is left out. default_transaction_read_only stays, because that is how an operator closes a server to writes.
@@ -13,8 +19,6 @@ FROM pg_settings JOIN (VALUES
   ('default_transaction_isolation', 'read committed'),
   -- Our steps set their own limits. Validating a key or building an index takes as long as it takes.
   ('statement_timeout', '0'), ('lock_timeout', '0'), ('transaction_timeout', '0'),
-  -- An acknowledged write, and a raised fence, must be on disk.
-  ('synchronous_commit', (SELECT CASE reset_val WHEN 'off' THEN 'on' END FROM pg_settings WHERE name = 'synchronous_commit')),
   -- Only a warning tells that a commit's wait for a synchronous standby was cancelled.
   ('client_min_messages', 'warning'),
   -- An error would otherwise quote records, and have a context although no function raised it.
