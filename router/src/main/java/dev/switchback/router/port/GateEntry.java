@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param givesAlibis it has the functions for {@link StoreCalls#readChecks}
  * @param hasNeighbours another dataset has been in a move there.
  * @param notesNotifying it has the function for {@link StoreCalls#sealNotifying}
- * @param keepsNewTables it is a moving group's old store, and has the functions for {@link StoreCalls#aroundProcedure}
+ * @param keepsNewTables it is a move's old store, and has the functions for {@link StoreCalls#aroundProcedure}
  * @param namesRows it is that too, and has the functions for {@link StoreCalls#seenUnsettled}
  * @param containers the form of each array or composite among the user's types.
  * @param typeNumbers a digest of what {@link StoreCalls#typeNumbers} gives. Null if its types are shown by their own numbers.

@@ -22,6 +22,7 @@ import dev.switchback.stores.postgres.codegen.mirror.Lags;
 import dev.switchback.stores.postgres.codegen.mirror.MirrorCode;
 import dev.switchback.stores.postgres.codegen.move.LateCheck;
 import dev.switchback.stores.postgres.codegen.move.MoveCode;
+import dev.switchback.stores.postgres.codegen.move.UntriggeredCode;
 import dev.switchback.stores.postgres.codegen.record.GroupCode;
 import dev.switchback.stores.postgres.codegen.record.Keyless;
 import dev.switchback.stores.postgres.codegen.record.LayoutCode;
@@ -109,7 +110,8 @@ public record Generator(Blueprint blueprint) {
                 () -> new Keyless(blueprint).functions(),
                 () -> new MovedRows(blueprint).functions(),
                 () -> Spellings.functions(blueprint),
-                () -> new UntriggeredWrites(blueprint).table()));
+                () -> new UntriggeredWrites(blueprint).table(),
+                () -> move == null ? "" : new UntriggeredCode(blueprint, records).functions()));
         if (splitting) {
             parts.add(() -> new UntriggeredWrites(blueprint).functions());
         }

@@ -128,4 +128,8 @@ BEGIN
       HINT = 'Run switchback rollback, make the change, and run amend and cutover. Or make it after contract.'
              ' To write without a trigger of your own, disable that one by its name.';
   END IF;
+  -- Another session may have turned our triggers off.
+  IF pg_current_xact_id_if_assigned() IS NOT NULL AND ${code}.may_have_passed_triggers() THEN
+    PERFORM ${code}.require_watched_writes() WHERE EXISTS (SELECT FROM ${code}.valid_fences WHERE NOT alone);
+  END IF;
 END $switchback$;

@@ -15,17 +15,22 @@ public record GateCode(Blueprint blueprint) {
         boolean isOld = move != null && move.isOld();
         boolean isOldOfGroup = isOld && blueprint.isOfAGroup();
         SqlTemplate base = blueprint.template();
+        SqlTemplate aroundProcedure = base.with(
+                        "formsOfOutsiders", isOldOfGroup ? base.render("move/move_outsiders#before_commits") : "''")
+                .with("keepOutsiders", isOldOfGroup ? base.render("move/move_outsiders#after_commits") : "");
         SqlTemplate template = base.with("dataset", Sql.literal(names.dataset()))
+                .with("isOldStore", isOld)
                 .with("isOldOfGroup", isOldOfGroup)
                 .with("requireOnlyMembers", isOldOfGroup ? base.render("move/move_outsiders#before_commit") : "")
                 .with(
                         "packAhead",
                         isOld
-                                ? base.render("move/move_packed#before_commit") + "\n"
+                                ? base.render("move/move_untriggered#before_commit") + "\n"
+                                        + base.render("move/move_packed#before_commit") + "\n"
                                         + base.render("move/move_ceilings#before_commit")
                                 : "")
-                .with("formsOfOutsiders", isOldOfGroup ? base.render("move/move_outsiders#before_commits") : "''")
-                .with("keepOutsiders", isOldOfGroup ? base.render("move/move_outsiders#after_commits") : "")
+                .with("formsOfOutsiders", isOld ? aroundProcedure.render("move/move_untriggered#before_commits") : "''")
+                .with("keepOutsiders", isOld ? aroundProcedure.render("move/move_untriggered#after_commits") : "")
                 .with("eventTriggers", DeferredDrops.eventTriggers())
                 .with("unadmitted", base.render("codegen/capture/unfenced#unadmitted"))
                 .with("recorded", names.setting("recorded"))

@@ -107,7 +107,7 @@ BEGIN
     RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: this server is a standby';
   END IF;
   admission := ${code}.standing_for_port() || jsonb_build_object(
-    'gate', _gate || '.gate', 'has_neighbours', EXISTS (SELECT FROM ${sql}.neighbours()), 'keeps_new_tables', ${isOldOfGroup}, 'names_rows', ${isOldOfGroup},
+    'gate', _gate || '.gate', 'has_neighbours', EXISTS (SELECT FROM ${sql}.neighbours()), 'keeps_new_tables', ${isOldStore}, 'names_rows', ${isOldOfGroup},
     'type_numbers', (SELECT md5(string_agg(digest, '' ORDER BY place, origin)) FROM ${state}.type_numbers WHERE home = tableoid),
     'awaits_standbys', current_setting('synchronous_standby_names') <> '' AND current_setting('synchronous_commit') NOT IN ('off', 'local'),
     'commit_check', to_regtype(${sqlName} || '.commit_check')::oid::bigint,
