@@ -23,13 +23,14 @@ public final class LoneAgent implements AutoCloseable {
     public static final String NAME = "agent";
 
     private final Signal news = new Signal();
+    private final Lifeline lifeline = new Lifeline();
     private final Shards shards;
     private long revision;
     private long seen;
     private volatile boolean isClosed;
 
     public LoneAgent(StoreDriver driver) {
-        shards = new Shards(NAME, driver, null, new SimpleMeterRegistry(), news, _ -> true);
+        shards = new Shards(NAME, lifeline.to(driver), null, new SimpleMeterRegistry(), news, _ -> true);
     }
 
     /** Once closed it hears none, as a process that has ended. New orders would otherwise start new workers. */
@@ -84,6 +85,16 @@ public final class LoneAgent implements AutoCloseable {
         }
         ends.retire();
         return swept;
+    }
+
+    /** Once this has returned, it does nothing more in any store. */
+    public void stop() {
+        close();
+        try {
+            lifeline.cut();
+        } catch (InterruptedException stopped) {
+            throw new IllegalStateException(stopped);
+        }
     }
 
     @Override

@@ -85,6 +85,8 @@ final class Database implements AutoCloseable {
         alter(
                 "ALTER DEFAULT PRIVILEGES IN SCHEMA public GRANT SELECT, INSERT, UPDATE, DELETE, TRUNCATE ON TABLES TO application");
         alter(schema);
+        // Until its statistics are flushed, the schema's scans would count as reads of this session's next transaction.
+        alter("SELECT pg_stat_force_next_flush()");
     }
 
     String url() {

@@ -439,7 +439,7 @@ final class MoveRig implements AutoCloseable {
 
     /** Returns once the intent is out. */
     MoveRig readmit() {
-        // Unlike a crash, forgetTheOldRun ends no session, so a look under way may still name the run before.
+        // The latest report may be from before forgetTheOldRun.
         awaitFacts(facts ->
                 facts.mirror() != null && !facts.admitted() && facts.boot().startsWith(oldRun));
         return beginReadmit();
@@ -569,7 +569,7 @@ final class MoveRig implements AutoCloseable {
 
     /** Leaves every later step to the test. */
     void stopAgent() {
-        agent.close();
+        agent.stop();
     }
 
     MoveRig startAgent() {

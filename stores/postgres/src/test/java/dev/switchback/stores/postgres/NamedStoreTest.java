@@ -122,13 +122,14 @@ class NamedStoreTest {
     @Test
     void andIsShownAWriteOnlyOnceTheNewStoreHasIt() throws SQLException {
         try (MoveRig rig = moving().cutOver();
+                PortSession reader = new PortSession(rig.old, "main");
                 Connection paused = rig.next.getFirst().connectApplication()) {
             rig.begin(paused, "INSERT INTO jobs VALUES (1)").seal().land();
             String mustWait =
                     NAMES.fill("SELECT n || ' ' || ${sql}.unsettled('{0}') FROM (SELECT count(*) FROM %s) read(n)");
 
-            assertThat(rig.old.texts(mustWait.formatted("staying"))).containsExactly("0 false");
-            assertThat(rig.old.texts(mustWait.formatted("jobs"))).containsExactly("1 true");
+            assertThat(reader.text(mustWait.formatted("staying"))).isEqualTo("0 false");
+            assertThat(reader.text(mustWait.formatted("jobs"))).isEqualTo("1 true");
             Rig.served(rig.settleRead());
 
             assertThat(rig.next.getFirst().texts("TABLE jobs")).containsExactly("1");

@@ -64,6 +64,7 @@ record MoveLooker(DatasetShard datasetShard, Move move, Layout old, MigrationOrd
 
     private record Seen(
             String fingerprint,
+            @Nullable String boot,
             boolean shapeChanged,
             boolean built,
             List<String> writers,
@@ -143,6 +144,10 @@ record MoveLooker(DatasetShard datasetShard, Move move, Layout old, MigrationOrd
         Seen seen = session.records(query(start.present().facts(), stored.keepsDisplaced()), Seen.class, (Object)
                         links.stream().mapToInt(Asked::link).toArray())
                 .getFirst();
+        if (!boot.equals(seen.boot())) {
+            // These fences are another run's. The controllers would readmit the ended one, which no store takes.
+            return look(session, links);
+        }
         for (int i = 0; i < links.size(); i++) {
             SeenLink link = seen.links().get(i);
             // Recovered controllers may not know a contracted store's run, and a readmit would need the old store.

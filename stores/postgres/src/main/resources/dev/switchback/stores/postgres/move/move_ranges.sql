@@ -425,7 +425,7 @@ FROM (SELECT ?::text[] AS parts) given, ${counted} passed, ${code}.${function}($
 
 -- name: look
 -- Of the server, and of the links that are asked about. Their numbers stay out of the planner's sight, or it would plan at each call.
-SELECT ${code}.fingerprint() AS fingerprint,
+SELECT ${code}.fingerprint() AS fingerprint, (SELECT token FROM ${state}.boot) AS boot,
        (SELECT shape FROM ${state}.state) IS DISTINCT FROM ${code}.shape() AS shape_changed,
        (SELECT built FROM ${move}.move),
        ARRAY(SELECT DISTINCT who FROM ${move}.writers ORDER BY 1 LIMIT 10) AS writers,
