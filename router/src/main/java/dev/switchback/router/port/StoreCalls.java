@@ -7,8 +7,6 @@ import java.util.stream.IntStream;
 
 /** The calls of a dataset's functions that the port makes in a client's session. The names of datasets and stores need no escaping. */
 record StoreCalls(String dataset) {
-    /** The client's, which a function of ours cannot see. */
-    private static final String SEARCH_PATH = "pg_catalog.current_setting('search_path')";
 
     String enter(String store, int shard) {
         return "SELECT * FROM " + function("enter('" + store + "', " + shard + ")");
@@ -87,14 +85,6 @@ record StoreCalls(String dataset) {
 
     String awaitStandbys() {
         return "SELECT " + function("await_standbys()");
-    }
-
-    String planIndex() {
-        return "SELECT * FROM " + function("plan_index(" + SEARCH_PATH + ", $1, $2)");
-    }
-
-    String inABlock() {
-        return "SELECT " + function("in_a_block(" + SEARCH_PATH + ", $1, $2)");
     }
 
     String doubt(long transaction) {

@@ -139,7 +139,10 @@ record ServingDefinition(Held serving) {
     Optional<Blocker> obstacleToRollback(Held old, IndexLayout own, Optional<String> pipeline) {
         IndexDesign.Predecessor predecessor = own.design().predecessor();
         IndexTraits ofOld = new IndexTraits(old.index());
-        Predicate<Trait> isByHand = predecessor == null ? isUnplanned(own.plan()) : isByHand(predecessor, ofOld);
+        List<Integer> planned = predecessor == null ? null : predecessor.planned();
+        Predicate<Trait> isByHand = predecessor == null || planned == null
+                ? isUnplanned(own.plan(), predecessor != null)
+                : isByHand(predecessor, Set.copyOf(planned), ofOld);
         List<String> changes = Stream.concat(
                         traits().all().stream()
                                 .filter(trait -> !ofOld.has(trait) && isByHand.test(trait))
@@ -158,8 +161,7 @@ record ServingDefinition(Held serving) {
     }
 
     /** A field that may have been guessed counts only where the old layout would have guessed it too. */
-    private Predicate<Trait> isByHand(IndexDesign.Predecessor predecessor, IndexTraits ofOld) {
-        Set<Integer> planned = Set.copyOf(predecessor.planned());
+    private Predicate<Trait> isByHand(IndexDesign.Predecessor predecessor, Set<Integer> planned, IndexTraits ofOld) {
         Set<Integer> oldAtFirst = Set.copyOf(predecessor.traits());
         Set<String> decidedByOld = ofOld.all().stream()
                 .filter(trait -> oldAtFirst.contains(trait.hash()))
@@ -171,14 +173,14 @@ record ServingDefinition(Held serving) {
                 && (!trait.mayBeGuessedSince(planned) || (guessesAlike && !decidedByOld.contains(trait.field())));
     }
 
-    /** Of a rebuild that 0.6 began, only the plan tells what its layout was made with, and no setting is taken back. */
-    private Predicate<Trait> isUnplanned(IndexPlan plan) {
+    /** Of a rebuild that 0.7 or 0.6 began, only the plan tells what its layout was made with. Only 0.7's can have settings taken back. */
+    private Predicate<Trait> isUnplanned(IndexPlan plan, boolean takesSettingsBack) {
         Map<String, JsonNode> settings = new HashMap<>();
         addValues("", IndexAdmin.object(plan.settings()), settings);
         IndexTraits planned = mappingsOf(plan);
         JsonNode now = serving.index().path("settings");
         return trait -> isSetting(trait)
-                ? (CARRIED.matcher(trait.name()).matches()
+                ? ((!takesSettingsBack && CARRIED.matcher(trait.name()).matches())
                                 || STATIC.matcher(trait.name()).matches())
                         && !textsOf(now.path(trait.name()))
                                 .equals(textsOf(settings.getOrDefault(trait.name(), Reply.JSON.nullNode())))

@@ -7,6 +7,7 @@ import static dev.switchback.stores.opensearch.Fixtures.layout;
 import static dev.switchback.stores.opensearch.Fixtures.pointAlias;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.protocol.Json;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexPlan;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** A rebuild loses nothing that was done to the serving index behind its plan's back. */
 class ServingDefinitionTest extends OnAServer {
@@ -186,6 +188,21 @@ class ServingDefinitionTest extends OnAServer {
         behind.call("POST", "/" + index + "/_close", "");
         behind.call("PUT", "/" + index + "/" + part, change);
         behind.call("POST", "/" + index + "/_open", "");
+    }
+
+    @Test
+    void soDoesAFieldInARebuildWhoseDesignLacksWhatWasPlanned() {
+        IndexLayout made = rebuilt("{}", MAPPINGS);
+        ObjectNode stored = Json.MAPPER.valueToTree(made);
+        ((ObjectNode) stored.at("/design/predecessor")).remove("planned");
+        IndexLayout layout = Json.read(stored.toString(), IndexLayout.class);
+        behind.call("PUT", "/lamps-2/_settings", LIVE);
+        assertThat(store.obstacleToRollback(layout, serving)).isEmpty();
+
+        behind.call("PUT", "/lamps-2/_mapping", "{'properties':{'shade':{'type':'keyword'}}}");
+
+        assertThat(store.obstacleToRollback(layout, serving).orElseThrow().message())
+                .contains("shade");
     }
 
     @Test

@@ -179,16 +179,14 @@ BEGIN
 END $switchback$;
 
 -- Foreign keys are checked at a statement's end, so in one statement the changes need no order, and may form cycles.
--- _records is the format of a change's records, given its place, its kind and its table.
-CREATE FUNCTION ${code}.store_together(_changes ${code}.change[], _records text DEFAULT 'unnest(($1[%s]).records)') RETURNS void
-LANGUAGE plpgsql AS $switchback$
+CREATE FUNCTION ${code}.store_together(_changes ${code}.change[]) RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
   _statement text := (
     SELECT CASE WHEN count(*) = 1 THEN min(sql)
                 ELSE 'WITH ' || string_agg(format('p%s AS (%s RETURNING 1)', n, sql), ', ' ORDER BY n) || ' SELECT ARRAY['
                      || string_agg(format('(SELECT count(*) FROM p%s)', n), ', ' ORDER BY n) || ']' END
     FROM unnest(_changes) WITH ORDINALITY c(kind, name, records, n),
-      ${code}.storing(${code}.member(name), kind, format(_records, n, kind, name)) sql);
+      ${code}.storing(${code}.member(name), kind, format('unnest(($1[%s]).records)', n)) sql);
   _outer text;
   _ignored text;
 BEGIN
