@@ -5,7 +5,7 @@
   <parent>
     <groupId>dev.switchback</groupId>
     <artifactId>switchback</artifactId>
-    <version>0.7.0</version>
+    <version>0.8.0</version>
   </parent>
   <artifactId>switchback-agent</artifactId>
   <description>Group commit, handoff, backfill, verification and the throttle</description>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>dev.switchback</groupId>
     <artifactId>switchback</artifactId>
-    <version>0.7.0</version>
+    <version>0.8.0</version>
   </parent>
   <artifactId>switchback-lab</artifactId>
   <description>Load generator, history checker, demo, benchmarks and the tests on a real fleet</description>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>dev.switchback</groupId>
     <artifactId>switchback</artifactId>
-    <version>0.7.0</version>
+    <version>0.8.0</version>
   </parent>
   <artifactId>switchback-node</artifactId>
   <description>The HTTP server, tokens and metrics that every node has</description>

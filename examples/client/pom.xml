@@ -20,7 +20,7 @@
     <dependency>
       <groupId>dev.switchback</groupId>
       <artifactId>switchback-client</artifactId>
-      <version>0.7.0</version>
+      <version>0.8.0</version>
     </dependency>
     <dependency>
       <groupId>org.postgresql</groupId>

@@ -9,6 +9,7 @@ fill() {
       CREATE TABLE replies (ticket bigint NOT NULL REFERENCES tickets ON DELETE CASCADE, id bigserial PRIMARY KEY, body text);
       CREATE INDEX ON replies (ticket);
       ALTER SEQUENCE replies_id_seq INCREMENT 3 RESTART $((shard + 3));
+      COMMENT ON SEQUENCE replies_id_seq IS 'switchback: any value will do';
       INSERT INTO tickets SELECT n, 't' || n FROM generate_series($shard + 3, 32, 3) n;
       INSERT INTO replies (ticket, body) SELECT id, 'first' FROM tickets"
   done

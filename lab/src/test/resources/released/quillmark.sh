@@ -11,6 +11,8 @@ CREATE TABLE leave_comments (
   FOREIGN KEY (employee_id, request_id) REFERENCES leave_requests ON DELETE CASCADE);
 CREATE INDEX ON leave_comments (employee_id, request_id);
 SELECT setval('leave_comments_id_seq', :shard * 1000 + 1, false), setval('leave_requests_id_seq', :shard * 1000 + 101, false);
+COMMENT ON SEQUENCE leave_comments_id_seq IS 'switchback: any value will do';
+COMMENT ON SEQUENCE leave_requests_id_seq IS 'switchback: any value will do';
 CREATE TABLE notes (id bigint PRIMARY KEY, body text);
 INSERT INTO employees SELECT i, 'e' || i, jsonb_build_array(jsonb_build_object('period', '2026-01', 'gross', i + 0.10)) FROM generate_series(2 - :shard, 20, 2) i;
 INSERT INTO leave_requests (employee_id, id, first_day, days, reason) SELECT id, id, '2026-02-01', 1, 'rest' FROM employees;

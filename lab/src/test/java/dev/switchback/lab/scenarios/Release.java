@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 /** The programs of an earlier release, built from the project's history. */
 record Release(String commit) {
     /** The one that a rolling upgrade starts from. */
-    static final Release LAST = new Release("b1912c30");
+    static final Release LAST = new Release("e5c67065");
 
     /** In a folder outside the checkout, so that no tool takes its sources for ours. */
     private static final String BUILD = """

@@ -1,6 +1,5 @@
 package dev.switchback.lab.scenarios;
 
-import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,14 +14,10 @@ import dev.switchback.protocol.Json;
 import dev.switchback.protocol.operator.MigrationStatus;
 import dev.switchback.protocol.operator.MigrationStatus.Phase;
 import java.io.IOException;
-import java.net.BindException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +25,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Order;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,7 +35,6 @@ import tools.jackson.databind.cfg.JsonNodeFeature;
 /**
  * Opens what a released fleet stored, which {@code released/make} describes, and carries its migrations to their ends.
  * OpenSearch's data is not kept, so it comes back empty, and both layouts of the index are made again from the records.
- * The cases run one after the other, since they have the same ports.
  */
 @Execution(ExecutionMode.SAME_THREAD)
 @Order(0)
@@ -52,19 +45,16 @@ class ReleasedFleetIT {
     private static final String REQUEST =
             "{\"first_day\": \"2027-03-01\", \"days\": 1, \"reason\": \"r\", \"cover\": \"c\", \"leave_comments\": [{\"body\": \"b\"}]}";
 
-    /** The stored log names the ports after this one. No other fleet takes any so low. */
-    private static final int GUARD_PORT = 9300;
-
     /** The format of 0.6's functions. The moves of earlier releases go back to their old stores. */
     private static final int FIRST_TO_GO_ON = 6;
 
     @ParameterizedTest
-    @CsvSource({"bf7bdb2, 2", "06b7e546, 3", "5869502b, 4", "6dc507c2, 5", "b1912c30, 6"})
+    @CsvSource({"bf7bdb2, 2", "06b7e546, 3", "5869502b, 4", "6dc507c2, 5", "b1912c30, 6", "e5c67065, 7"})
     void aSplitAMoveAndARebuildGoOnFromTheirWindows(String release, int functions) throws Exception {
         try (FileSystem stored = FileSystems.newFileSystem(STORED.resolve(release + "-quillmark.zip"));
-                var _ = awaitThePorts();
+                StoredPorts ports = StoredPorts.claim();
                 Rig rig = Rig.withoutFleet(new Employees(1, 0), false)) {
-            open(stored, rig, new FleetSpec(2, 1, 2, Map.of("leave", 1)).withSearch());
+            open(stored, ports, rig, new FleetSpec(2, 1, 2, Map.of("leave", 1)).withSearch());
             Operator operator = new Operator(rig.fleetFolder());
             Records employees = records(rig, "employees");
             Records leave = records(rig, "leave_requests");
@@ -123,12 +113,12 @@ class ReleasedFleetIT {
     }
 
     @ParameterizedTest
-    @CsvSource({"6dc507c2, 5", "b1912c30, 6"})
+    @CsvSource({"6dc507c2, 5", "b1912c30, 6", "e5c67065, 7"})
     void aGroupASwappedNameAndADetachedMoveGoOn(String release, int functions) throws Exception {
         try (FileSystem stored = FileSystems.newFileSystem(STORED.resolve(release + "-port.zip"));
-                var _ = awaitThePorts();
+                StoredPorts ports = StoredPorts.claim();
                 Rig rig = Rig.withoutFleet(new Employees(1, 0), false)) {
-            open(stored, rig, new FleetSpec(1, 1, 2, Map.of("other", 1)));
+            open(stored, ports, rig, new FleetSpec(1, 1, 2, Map.of("other", 1)));
             Operator operator = new Operator(rig.fleetFolder());
             if (functions < FIRST_TO_GO_ON) {
                 expectGivenBack(operator, "move-shop");
@@ -168,15 +158,16 @@ class ReleasedFleetIT {
         }
     }
 
-    @Test
-    void aCutOverMoveOfSeveralLinksGoesOn() throws Exception {
-        try (FileSystem stored = FileSystems.newFileSystem(STORED.resolve("b1912c30-links.zip"));
-                var _ = awaitThePorts();
+    @ParameterizedTest
+    @CsvSource({"b1912c30, 6", "e5c67065, 7"})
+    void aCutOverMoveOfSeveralLinksGoesOn(String release, int functions) throws Exception {
+        try (FileSystem stored = FileSystems.newFileSystem(STORED.resolve(release + "-links.zip"));
+                StoredPorts ports = StoredPorts.claim();
                 Rig rig = Rig.withoutFleet(new Employees(1, 0), false)) {
-            open(stored, rig, new FleetSpec(3, 1, 2, Map.of("other", 1)));
+            open(stored, ports, rig, new FleetSpec(3, 1, 2, Map.of("other", 1)));
             Operator operator = new Operator(rig.fleetFolder());
             Records tickets = records(rig, "tickets");
-            Scenario.await("the functions of all four servers are upgraded", () -> upgraded(rig, 6) == 4);
+            Scenario.await("the functions of all four servers are upgraded", () -> upgraded(rig, functions) == 4);
             Scenario.await(
                     "the move is at rest",
                     () -> !operator.status("merge-tickets").busy());
@@ -264,8 +255,8 @@ class ReleasedFleetIT {
         }
     }
 
-    /** A new fleet gives the servers and the secrets. It is stopped, and started again with the stored ports and controllers. */
-    private static void open(FileSystem stored, Rig rig, FleetSpec spec) throws IOException {
+    /** A new fleet gives the servers and the secrets. It is stopped, and started again with the stored controllers, on the ports that those then name. */
+    private static void open(FileSystem stored, StoredPorts ports, Rig rig, FleetSpec spec) throws IOException {
         Path folder = rig.fleetFolder();
         Fleet.up(folder, spec);
         for (Map.Entry<String, List<String>> store : Fleet.superuserUrls(folder).entrySet()) {
@@ -278,30 +269,30 @@ class ReleasedFleetIT {
         Fleet.down(folder);
 
         Path file = folder.resolve("fleet.json");
-        AtomicInteger port = new AtomicInteger(GUARD_PORT);
+        AtomicInteger taken = new AtomicInteger();
         Files.writeString(
                 file,
                 Pattern.compile("\"ports\".*")
                         .matcher(Files.readString(file))
                         .replaceAll(line -> Pattern.compile("\\d+")
                                 .matcher(line.group())
-                                .replaceAll(_ -> String.valueOf(port.incrementAndGet()))));
+                                .replaceAll(_ -> String.valueOf(ports.port(taken.incrementAndGet())))));
         Files.delete(folder.resolve("pgpass"));
         Files.delete(folder.resolve("superuser.json"));
         for (String controller : Scenario.CONTROLLERS) {
-            replace(folder.resolve("data").resolve(controller), stored.getPath(controller));
+            replace(folder.resolve("data").resolve(controller), stored.getPath(controller), ports);
         }
         Fleet.up(folder);
     }
 
-    private static void replace(Path folder, Path with) throws IOException {
+    private static void replace(Path folder, Path with, StoredPorts ports) throws IOException {
         try (Stream<Path> present = Files.walk(folder);
                 Stream<Path> wanted = Files.walk(with)) {
             for (Path path : present.sorted(Comparator.reverseOrder()).toList()) {
                 Files.delete(path);
             }
             for (Path path : wanted.toList()) {
-                Files.copy(path, folder.resolve(with.relativize(path).toString()), REPLACE_EXISTING);
+                ports.copy(path, folder.resolve(with.relativize(path).toString()));
             }
         }
     }
@@ -327,20 +318,5 @@ class ReleasedFleetIT {
 
     private static Records records(Rig rig, String dataset) {
         return new Records(rig.fleet().routers().getFirst(), dataset, FleetToken.of(rig.fleet()));
-    }
-
-    /** Two runs on one machine take turns. */
-    private static ServerSocket awaitThePorts() throws IOException, InterruptedException {
-        long deadline = System.nanoTime() + Scenario.PATIENCE.multipliedBy(2).toNanos();
-        while (true) {
-            try {
-                return new ServerSocket(GUARD_PORT, 1, InetAddress.getLoopbackAddress());
-            } catch (BindException taken) {
-                if (System.nanoTime() - deadline > 0) {
-                    throw taken;
-                }
-                Thread.sleep(Duration.ofSeconds(1));
-            }
-        }
     }
 }

@@ -100,7 +100,7 @@ class RollingUpgradeIT {
         }
 
         @Test
-        void idsThatWereOnLoanGoOn() {
+        void itsIdsGoOn() {
             store(Side.OLD).execute("CREATE TABLE bills (id serial PRIMARY KEY)");
             operator.run(
                     "adopt",
@@ -128,7 +128,7 @@ class RollingUpgradeIT {
             port().sum("SELECT setval('bills_id_seq', 1500000000)");
             cluster.kill(Side.NEW.server);
             run("rollback", "--detach");
-            assertThat(insert()).as("above the cap that 0.6 gave it").isBetween(1_500_000_001L, 1_500_002_000L);
+            assertThat(insert()).isBetween(1_500_000_001L, 1_500_002_000L);
             cluster.restartWhatIsDown();
         }
 

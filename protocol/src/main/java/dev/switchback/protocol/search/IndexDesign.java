@@ -23,7 +23,10 @@ public record IndexDesign(
      * @param traits a hash of each setting and each parameter of its mappings, by which a later change is told
      * @param planned the same of the new layout, as its plan made it. Absent if 0.7 began the rebuild.
      */
-    public record Predecessor(String carriedSettings, List<Integer> traits, @Nullable List<Integer> planned) {}
+    public record Predecessor(
+            String carriedSettings,
+            List<Integer> traits,
+            @Nullable List<Integer> planned) {}
 
     public IndexDesign(@Nullable String adopted, long versionBase, @Nullable Predecessor predecessor) {
         this(adopted, versionBase, predecessor, true);

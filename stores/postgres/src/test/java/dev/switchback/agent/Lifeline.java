@@ -43,7 +43,8 @@ final class Lifeline {
 
     private synchronized void begin(Method call) {
         if (isCut && reachesAStore(call)) {
-            throw new StoreException(StoreException.Kind.UNREACHABLE, "store_unreachable", "the agent has stopped", null);
+            throw new StoreException(
+                    StoreException.Kind.UNREACHABLE, "store_unreachable", "the agent has stopped", null);
         }
         underWay.add(call);
     }
@@ -75,7 +76,8 @@ final class Lifeline {
             Type held = holder.getActualTypeArguments()[0];
             return value instanceof Optional<?> one
                     ? one.map(each -> watched(each, held))
-                    : ((List<?>) value).stream().map(each -> watched(each, held)).toList();
+                    : ((List<?>) value)
+                            .stream().map(each -> watched(each, held)).toList();
         }
         return value;
     }
