@@ -1,5 +1,7 @@
 # Preloading a move's new store
 
+**This is not in the product.** See [what was kept](work-that-never-landed.md).
+
 ## The problem
 `bin/bench move` took 16 to 23 s where logical replication with its compare takes 3.6 to 4.8, and the aim was half the peer's speed. **That is missed.** On a quiet machine of 8 cores the copy got about 1.3 streams from the throttle,
 because the mirror alone takes the median write from 3.5 ms to 12. [A trial](many-links-trial.md) had filled the new store before the attach, for one link and one table, with no throttle and no way to resume.

@@ -1,5 +1,7 @@
 # Deploys in the window
 
+**This is not in the product.** See [what was kept](work-that-never-landed.md).
+
 ## The problem
 All DDL was refused from a group's cutover until contract. The way round was `rollback`, the migration, `amend` and `cutover`, which restarted the window, and dropping a column took a new copy.
 A team that deployed weekly never reached contract.
@@ -12,7 +14,7 @@ All but the last were weighed on paper.
 | Repeat the transaction's SQL in the old store | `now()`, sequences and triggers run twice, and the stores differ. |
 | Let the usual capture record the rows between the statements | Our code is generated for one shape of each table, and our views pin its columns. It would have to be generated again after each statement, inside the client's session. |
 | Always roll the client's transaction back, and replay it in both stores | One path, but the session loses its settings, temporary tables and notifications, and each statement runs three times. It is kept for a holder that has died. |
-| Record the statements, with the rows between them as images, and generate once at the end | Chosen. See [how it works](../docs/internals/moves.md#a-deploy). |
+| Record the statements, with the rows between them as images, and generate once at the end | Chosen. See [the patch](deploys.patch). |
 
 A deploy is numbered as an amendment, so the rule that stores at different amendments exchange nothing, and the readmit's choice of the later disk, cover it with no change.
 

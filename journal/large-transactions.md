@@ -1,5 +1,7 @@
 # A group's large transactions
 
+**The parts after cutover are not in the product.** See [what was kept](work-that-never-landed.md).
+
 ## The problem
 After cutover a transaction of over 20,000 rows was refused, because its seal was one value on its way through a router and an agent. Before cutover it worked, but all SQL on the port waited until
 its last row had landed: 13 to 21 s for 200,000 rows. A nightly batch is ordinary, so either stopped a real application.

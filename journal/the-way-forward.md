@@ -1,5 +1,7 @@
 # Letting an approver give up the way back
 
+**This is not in the product.** See [what was kept](work-that-never-landed.md).
+
 ## The problem
 A model that tried 0.6 as a DBA would stopped the retired server for 10 s after cutover, and production stopped for 11.5 s. Had that server been lost, no command would have led on, although the
 new store held every acknowledged write. A window could not be shortened either: the way round was `rollback --all` and a second copy.
@@ -28,7 +30,7 @@ That is one path for a new store that is open, one that has restarted, and one t
 | Go forward after a `rollback` that waits for the lost server | The old store may have opened just before it went. An open old store needs nobody's word for a read, so across a partition it would serve stale rows. So a plain rollback is refused once every old shard has been lost for 15 s. It could do nothing then but shut the way forward. |
 
 ## What the model found
-[spec/forward.pml](../spec/forward.pml) came before the code's first run.
+`spec/forward.pml` came before the code's first run.
 
 - The first design marked a store as having given up by setting its readmit's epoch ahead of its fences, and let searches by the old store go on "unless the new one is alone". A restart after contract clears `alone`
   for the length of a readmit, and an agent with earlier orders then searched without the writes since. The mark is now a column that nothing clears.
