@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.node.ObjectNode;
 
 /** A group's writes to one record are stored as one, and nobody can tell. */
 class FoldingTest {
@@ -177,6 +178,10 @@ class FoldingTest {
                 "CREATE UNIQUE INDEX ON staff (name)",
                 "CREATE INDEX ON staff (lower(name))",
                 "REVOKE DELETE ON staff FROM CURRENT_USER",
+                "ALTER TABLE staff ALTER name SET STORAGE PLAIN",
+                """
+                CREATE TABLE everyone (LIKE staff) PARTITION BY LIST (team);
+                ALTER TABLE everyone ATTACH PARTITION staff FOR VALUES IN (1, NULL)""",
                 "CREATE PUBLICATION everyone FOR TABLE staff",
                 """
                 CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
@@ -187,6 +192,53 @@ class FoldingTest {
             assertThat(folds(rig)).isTrue();
             rig.database.alter(change);
             assertThat(folds(rig)).isFalse();
+        }
+    }
+
+    @Test
+    void aRowThatNoPageHoldsIsRefusedThoughTheNextWriteReplacesIt() throws SQLException {
+        List<String> columns = IntStream.range(0, 400).mapToObj(i -> "c" + i).toList();
+        String schema = "CREATE TABLE wide (id integer PRIMARY KEY, " + String.join(" text, ", columns) + " text)";
+        ObjectNode full = Json.MAPPER.createObjectNode();
+        columns.forEach(column -> full.put(column, "x".repeat(22)));
+        try (Rig rig = new Rig(schema, Json.MAPPER.readTree("{\"wide\": [\"id\"]}")).adopt()) {
+            expectRefusedBeforeAnotherWrite(rig, full.toString());
+        }
+    }
+
+    @Test
+    void soAreRowsInAnOrderThatThePlansQueryWouldNotGiveBack() throws SQLException {
+        Plan plan = Json.read(Json.text(split("")).replace(" ORDER BY month", ""), Plan.class);
+        try (Rig rig = Shape.ADOPTED.reach().migrate(plan)) {
+            expectRefusedBeforeAnotherWrite(
+                    rig, "{\"pay\": [{\"month\": \"02\", \"gross\": 1}, {\"month\": \"01\", \"gross\": 1}]}");
+        }
+    }
+
+    private static void expectRefusedBeforeAnotherWrite(Rig rig, String body) {
+        Operation refused = rig.operation(Kind.PUT, List.of("1"), body);
+        assertThat(together(rig, List.of(refused)).getFirst()).startsWith("REJECTED");
+        assertThat(together(rig, List.of(refused, rig.operation(Kind.PUT, List.of("1"), "{}")))
+                        .getFirst())
+                .startsWith("REJECTED");
+    }
+
+    /** A key with several spellings leaves the group to routed.sql. */
+    @ParameterizedTest
+    @ValueSource(strings = {"integer", "numeric"})
+    void twoClientsCannotTradeAUniqueValue(String key) throws SQLException {
+        String schema = """
+                CREATE TABLE bookings (id %s PRIMARY KEY); INSERT INTO bookings VALUES (1), (2);
+                CREATE TABLE seats (no integer PRIMARY KEY, booking %<s NOT NULL REFERENCES bookings ON DELETE CASCADE);
+                CREATE INDEX ON seats (booking); INSERT INTO seats VALUES (1, 1), (2, 2)""".formatted(key);
+        try (Rig rig =
+                new Rig(schema, Json.MAPPER.readTree("{\"bookings\": [\"id\"], \"seats\": [\"booking\"]}")).adopt()) {
+            List<Operation> trade = List.of(
+                    rig.operation(Kind.PATCH, List.of("1"), "{\"seats\": [{\"no\": 2}]}"),
+                    rig.operation(Kind.PATCH, List.of("2"), "{\"seats\": [{\"no\": 1}]}"));
+
+            assertThat(together(rig, trade)).allMatch(reply -> reply.startsWith("REJECTED"));
+            assertThat(rig.database.texts("SELECT booking FROM seats ORDER BY no")).containsExactly("1", "2");
         }
     }
 

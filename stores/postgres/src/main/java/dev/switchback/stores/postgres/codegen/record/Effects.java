@@ -1,9 +1,11 @@
 package dev.switchback.stores.postgres.codegen.record;
 
 import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.codegen.blueprint.Blueprint;
 import dev.switchback.stores.postgres.sql.Sql;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
+import java.util.List;
 
 /** Fills in effects.sql, and the functions of deferred.sql, write_order.sql and shared_commit.sql. */
 public record Effects(Blueprint blueprint) {
@@ -11,6 +13,7 @@ public record Effects(Blueprint blueprint) {
         SqlTemplate template = blueprint
                 .template()
                 .with("isPlain", isPlain())
+                .with("oldRoot", MappedTable.asOids(List.of(blueprint.old().root())))
                 .with("unshareable", Sql.literal(StoreException.UNSHAREABLE))
                 .with("plainOnce", isPlain().replace(".is_plain()", ".is_plain_when_planned()"))
                 .with(
@@ -33,6 +36,10 @@ public record Effects(Blueprint blueprint) {
 
     public String deferredTriggersAfter() {
         return blueprint.template().with("isPlain", isPlain()).render("codegen/record/effects#deferred_triggers_after");
+    }
+
+    public String goesAsASet() {
+        return blueprint.template().with("isPlain", isPlain()).render("codegen/record/effects#goes_as_a_set");
     }
 
     /** A condition that the planner turns into a constant. */

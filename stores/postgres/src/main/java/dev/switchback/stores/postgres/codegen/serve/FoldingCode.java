@@ -102,7 +102,9 @@ record FoldingCode(Blueprint blueprint, LayoutCode layouts) {
         String query = SqlText.renamed(
                 layouts.form().query(mapping),
                 tables.stream().collect(Collectors.toMap(MappedTable::name, FoldingCode::shadowOf)));
-        return template.with(
+        SqlTemplate reading = template.with("readBack", layouts.loadOne(query));
+        String shadows = Sql.join(",\n", tables, table -> scopeOf(table).render(TEMPLATES + "backwards"));
+        return reading.with(
                         "guards", Sql.lines(checked, table -> scopeOf(table).render(TEMPLATES + "guard")))
                 .with("rows", Sql.join(",\n", tables, table -> scopeOf(table).render(TEMPLATES + "rows")))
                 .with(
@@ -112,7 +114,9 @@ record FoldingCode(Blueprint blueprint, LayoutCode layouts) {
                                         "",
                                         checked,
                                         table -> " AND\n" + scopeOf(table).render(TEMPLATES + "rows_pass")))
-                .with("readBack", layouts.loadOne(query))
+                .with(
+                        "alsoBackwards",
+                        mapping.adopted() ? "" : "\n" + reading.with("shadows", shadows).render(TEMPLATES + "also_backwards"))
                 .render(TEMPLATES + "in_layout");
     }
 

@@ -25,7 +25,8 @@ public record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
         List<String> keyFields = blueprint.keys().slicing().keyColumns();
         Blueprint.Migration migration = blueprint.migration();
         boolean moving = blueprint.move() != null;
-        SqlTemplate shared = shared().with("isPlain", new Effects(blueprint).isPlain());
+        SqlTemplate shared = shared().with("isPlain", new Effects(blueprint).isPlain())
+.with("goesAsASet", new Effects(blueprint).goesAsASet());
         SqlTemplate template = new PendingCode(blueprint)
                 .aroundRequest(
                         deciding(
@@ -44,7 +45,7 @@ public record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
                 + template.with("leave", template.with("hasNoSetClause", false).render("codegen/serve/routed#leave"))
                         .with("keptChecks", old.adopted() ? arraysKept(keyFields) : mappedKept())
                         .with("tiesKept", StoreCode.ofOld(blueprint, layouts).tiesKept())
-                        .with("storeRound", storeRound(blueprint, template, "_given"))
+                        .with("storeRound", storeRound(blueprint, template, "_keys", "_given"))
                         .with(
                                 "mirrorForward",
                                 moving
@@ -77,12 +78,12 @@ public record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
                 + new TickCode(blueprint, layouts).functions(ofKey.with("loadAuthority", loadAuthority(shared)));
     }
 
-    /** An expression that stores the records in the array {@code given}, which have the keys {@code _keys}. */
-    static String storeRound(Blueprint blueprint, SqlTemplate template, String given) {
-        SqlTemplate named = template.with("given", given);
+    /** An expression that stores the records in the array {@code given}, which have those {@code keys}. */
+    static String storeRound(Blueprint blueprint, SqlTemplate template, String keys, String given) {
+        SqlTemplate named = template.with("keys", keys).with("given", given);
         return blueprint.old().adopted()
                 ? named.render("codegen/serve/routed#store_round")
-                : named.fill("${code}.store_requests(_keys, ${given})");
+                : named.fill("${code}.store_requests(${keys}, ${given})");
     }
 
     /** What the functions for a set and those for one record have in common. */

@@ -63,7 +63,8 @@ record TickCode(Blueprint blueprint, LayoutCode layouts) {
     private String store(SqlTemplate template, OneRecordCode oneRecord) {
         return oneRecord.isOneRow()
                 ? oneRecord.ofRoot(template).render(TEMPLATES + "store_rows")
-                : template.with("storeRound", RoutedCode.storeRound(blueprint, template, "_wanted"))
+                : template.with("storeRound", RoutedCode.storeRound(blueprint, template, "_keys", "_wanted"))
+.with("storeOne", RoutedCode.storeRound(blueprint, template, "(_keys[_i:_i])", "(_wanted[_i:_i])"))
                         .render(TEMPLATES + "store_records");
     }
 }

@@ -53,6 +53,21 @@ BEGIN
     FROM own parent);
 END $switchback$;
 
+-- Whether a further table has a unique or exclusion rule that spans records. A set of records loses all its departing rows before it
+-- gains any, so two clients could trade a value there, which neither could take alone.
+CREATE FUNCTION ${code}.could_trade_now() RETURNS boolean LANGUAGE plpgsql AS $switchback$
+BEGIN
+  RETURN EXISTS (
+    SELECT FROM (VALUES ${tablesAndKeys}) own(id, key) JOIN pg_index ON indrelid = own.id
+    WHERE own.id <> ALL (${oldRoot})
+      AND (indisexclusion OR indisunique AND (${code}.column_names(indrelid, (indkey::smallint[])[:indnkeyatts - 1]) @> own.key) IS NOT TRUE));
+END $switchback$;
+
+CREATE FUNCTION ${code}.could_trade_when_planned() RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $switchback$
+BEGIN
+  RETURN ${code}.could_trade_now();
+END $switchback$;
+
 -- Asked once for each plan, as is_quiet is.
 CREATE FUNCTION ${code}.is_plain() RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $switchback$
 BEGIN
@@ -163,6 +178,10 @@ END $switchback$;
 -- name: is_plain
 -- The scan is planned away. What stays is that the plan depends on the tables.
 (${code}.is_plain() AND (true OR EXISTS (${scans})))
+
+-- name: goes_as_a_set
+-- Whether separate clients' records may be stored by the same statements.
+(${isPlain} AND NOT ${code}.could_trade_when_planned())
 
 -- name: deferred_triggers
 CASE WHEN NOT ${isPlain} THEN ${code}.head_deferred_triggers() END

@@ -9,7 +9,8 @@
 --   4  a foreign key refers to it, which a state meets if it leaves this column as it is, and removes only rows that nothing refers to;
 --   8  it is under another rule, which a state meets if it leaves this column as it is, and adds no row.
 -- Null if a table has other columns than these functions know, a write that our role may not make, a check that a stored row may
--- fail, or is published.
+-- fail, or is published. Null too unless each is a plain table, with no bounds of a partition, whose every row fits a page: at
+-- worst a value that may be toasted leaves 24 bytes there, and any may need 7 to be aligned.
 CREATE FUNCTION ${code}.folding_rules_now() RETURNS smallint[] LANGUAGE plpgsql AS $switchback$
 BEGIN
   RETURN (
@@ -39,6 +40,9 @@ BEGIN
     FROM own JOIN pg_attribute ON attrelid = own.id AND attnum > 0 AND NOT attisdropped
     WHERE (SELECT bool_and(columns = ARRAY(
              SELECT attname::text FROM pg_attribute WHERE attrelid = id AND attnum > 0 AND NOT attisdropped AND attgenerated = '' ORDER BY attnum)) FROM own)
+      AND (SELECT bool_and(relkind = 'r' AND NOT relispartition AND (
+             SELECT bool_and(attlen > 0 OR attstorage <> 'p') AND sum(CASE WHEN attlen > 0 THEN attlen ELSE 24 END + 7) < 7800
+             FROM pg_attribute WHERE attrelid = id AND attnum > 0 AND NOT attisdropped)) FROM own JOIN pg_class c ON c.oid = id)
       AND NOT EXISTS (SELECT FROM own, unnest('{INSERT,UPDATE,DELETE}'::text[]) verb WHERE NOT has_table_privilege(id, verb))
       AND NOT EXISTS (SELECT FROM checks WHERE NOT convalidated OR conbin::text ~ 'SQLVALUEFUNCTION' OR EXISTS (
             SELECT FROM regexp_matches(conbin::text, 'funcid (\d+)', 'g') m JOIN pg_proc p ON p.oid = m[1]::oid WHERE provolatile <> 'i'))
@@ -143,9 +147,16 @@ ${guards}
   -- the stored ones in no other way, since a plan whose query reads a view, or a table through a function, is refused.
   IF _record.${firstKeyField} IS NOT NULL AND (
     WITH ${rows}
-    SELECT ${rowsPass} AND record_image_eq(${readBack}, _record)) IS NOT TRUE THEN
+    SELECT ${rowsPass} AND record_image_eq(${readBack}, _record)${alsoBackwards}) IS NOT TRUE THEN
     RETURN false;
   END IF;
+
+-- name: also_backwards
+-- The tables may give their rows in any order, and a plan's query need not sort them.
+ AND (WITH ${shadows} SELECT record_image_eq(${readBack}, _record))
+
+-- name: backwards
+${shadow} AS NOT MATERIALIZED (SELECT ${typed} FROM (SELECT *, row_number() OVER () AS _place FROM ${given} ORDER BY _place DESC) t)
 
 -- name: in_one_row
 ${guards}

@@ -47,7 +47,7 @@ BEGIN
 END $switchback$;
 
 -- Applies operations in order, a round at a time. Any error undoes them all. Those of separate clients share a round where
--- none can affect another: the tables are plain, and their keys differ.
+-- none can affect another: the tables are plain, no rule spans records, and their keys differ.
 CREATE FUNCTION ${code}.write(
   _kinds text[], _parts text[], _epochs bigint[], _bodies text[], _if_match text[], _if_none_match text[],
   _atomic boolean, _row_wait_ms integer)
@@ -86,7 +86,7 @@ ${requireUnloaded}
                        string_to_array(if_match, ','), string_to_array(if_none_match, ','))::${code}.operation ORDER BY ${keyNames}),
          ${deferredTriggers}
   INTO _asked, _deferred
-  FROM (SELECT *, CASE WHEN ${isPlain} AND NOT _atomic THEN row_number() OVER (PARTITION BY ${keyNames} ORDER BY n) ELSE n END AS round
+  FROM (SELECT *, CASE WHEN ${goesAsASet} AND NOT _atomic THEN row_number() OVER (PARTITION BY ${keyNames} ORDER BY n) ELSE n END AS round
         FROM unnest(_all, _kinds, _epochs, _bodies, _if_match, _if_none_match) WITH ORDINALITY
           AS o(${keyNames}, kind, epoch, body, if_match, if_none_match, n)) k;
 
@@ -291,7 +291,7 @@ END $switchback$;
 (${code}.load_${side}(ARRAY[ROW(${keyOfK})::${code}.key]))[1]
 
 -- name: store_round
-CASE cardinality(_keys) WHEN 1 THEN ${code}.store_old_one(_keys[1], ${given}[1]) ELSE ${code}.store_old(_keys, ${given}) END
+CASE cardinality(${keys}) WHEN 1 THEN ${code}.store_old_one(${keys}[1], ${given}[1]) ELSE ${code}.store_old(${keys}, ${given}) END
 
 -- name: after_mirror
     -- Mirroring may have set off triggers on the new tables, and the reply must show what they write.

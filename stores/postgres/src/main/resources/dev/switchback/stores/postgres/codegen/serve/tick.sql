@@ -266,13 +266,19 @@ ${beginStoring}
 ${endStoring}
 
 -- name: store_records
-    _ignored := ${storeRound};
+    IF ${goesAsASet} THEN
+      _ignored := ${storeRound};
+    ELSE
+      FOR _i IN 1 .. _count LOOP
+        _ignored := ${storeOne};
+      END LOOP;
+    END IF;
     _records := ${code}.load_old(_keys);
     _ignored := ${code}.require_kept(_keys, _wanted, _records);
 
 -- name: mirror_round
     -- The form for a set costs about as much to start as that for one record costs three times.
-    IF _count > 3 THEN
+    IF _count > 3 AND ${goesAsASet} THEN
       _ignored := ${code}.mirror_forward(_keys, _records);
     ELSE
       FOR _i IN 1 .. _count LOOP
