@@ -170,7 +170,7 @@ final class RollMembership {
     }
 
     private void serveBy(RoutingTable recalled) {
-        routes.offer(recalled);
+        routes.offerRecalled(recalled);
         revocations.askEveryAgent();
         save();
         standing.compareAndSet(Standing.JOINING, Standing.RECALLING);

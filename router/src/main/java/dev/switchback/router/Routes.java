@@ -122,6 +122,12 @@ final class Routes {
         }
     }
 
+    /** That of its last run is no word of the controllers on any token. */
+    synchronized void offerRecalled(RoutingTable recalled) {
+        offer(recalled);
+        tokens = tokens.afterARestart();
+    }
+
     synchronized void replace(RoutingTable offered) {
         shown.clear();
         take(offered);

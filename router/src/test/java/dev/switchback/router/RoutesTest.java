@@ -4,15 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.Past;
 import dev.switchback.protocol.Route;
+import dev.switchback.protocol.access.Token;
 import dev.switchback.protocol.routing.DatasetRoutes;
 import dev.switchback.protocol.routing.DatasetRoutes.LayoutName;
 import dev.switchback.protocol.routing.DatasetRoutes.ShardRoutes;
 import dev.switchback.protocol.routing.RoutingTable;
 import dev.switchback.protocol.spec.Placement;
 import dev.switchback.protocol.spec.Slicing;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -60,6 +64,20 @@ class RoutesTest {
         routes.replace(table(1, STARTED, BEFORE, BEFORE));
 
         assertThat(held()).containsExactly(BEFORE, BEFORE);
+    }
+
+    @Test
+    void theTableOfItsLastRunVouchesForNoToken() {
+        List<Token> tokens = List.of(new Token("app", List.of(), List.of(), List.of()));
+        Past changes = new Past(Map.of("app", Instant.EPOCH), null);
+        LongFunction<RoutingTable> table = revision ->
+                new RoutingTable(revision, Map.of(), Map.of(), Map.of(), tokens, Map.of(), changes, List.of());
+
+        routes.offerRecalled(table.apply(2));
+        assertThat(routes.heldTokens().recalled()).containsExactly("app");
+
+        routes.offer(table.apply(3));
+        assertThat(routes.heldTokens().recalled()).isEmpty();
     }
 
     private Stream<Route> held() {

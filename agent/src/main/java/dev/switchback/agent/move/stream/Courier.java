@@ -50,6 +50,7 @@ public final class Courier {
     private final Clearing clearing;
     private final Express express;
     private final Runnable tellCeilings;
+    private final Misfits misfits;
     private volatile boolean backlog;
     private volatile boolean hasMetBulk;
     private volatile long takeDueNanos = System.nanoTime();
@@ -58,6 +59,13 @@ public final class Courier {
     /** @param fence records it in the sender, and says whether that has it */
     private record Suspension(Epoch epoch, BooleanSupplier fence) {}
 
+    /** The receiver's. While a backlog lands in parts, a record may be refused only for a unique value that a later part gives up. */
+    public interface Misfits {
+        boolean exist();
+
+        void retry();
+    }
+
     /** @param tellCeilings tells the receiver how far the sender's sequences have come */
     public Courier(
             Outbox sender,
@@ -65,7 +73,9 @@ public final class Courier {
             String receiverName,
             Executor threads,
             Express express,
-            Runnable tellCeilings) {
+            Runnable tellCeilings,
+            Misfits misfits) {
+        this.misfits = misfits;
         this.tellCeilings = tellCeilings;
         this.express = express;
         this.sender = sender;
@@ -202,8 +212,14 @@ public final class Courier {
             round.answerForKeys(taken, taken.firstCovered(), taken.held());
         }
         if (!taken.more()) {
+            if (hasMetBulk && !taken.alone()) {
+                round.deliver(() -> {
+                    misfits.retry();
+                    return new Done();
+                });
+            }
             round.answerEarly(taken);
-        } else if (!taken.deposited().isEmpty()) {
+        } else if (!taken.deposited().isEmpty() && !mayPass.isEmpty() && !round.deliver(misfits::exist)) {
             mayPass.forEach(waiter -> waiter.complete(taken));
         }
         clearing.clear(taken, leavesNothing);

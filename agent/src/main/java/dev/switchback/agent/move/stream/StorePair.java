@@ -8,7 +8,6 @@ import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.spec.Link;
 import dev.switchback.stores.api.Decisions;
-import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.Seals;
 import dev.switchback.stores.api.Side;
 import dev.switchback.stores.api.Standing;
@@ -68,17 +67,20 @@ public record StorePair(
         Resolver resolver = new Resolver(link, oldName, decisions, seals, watch);
         Commit commit = new Commit(oldName, decisions, old.fences(), seals, resolver::keepRunning, threads);
         Side next = driver.openNewSide(orders, link, new RoutedHolder(commit, distance));
+        End oldEnd = new End(oldName, orders.layout().id(), old);
+        End newEnd = new End(newName, migration.layout().id(), next);
         return new StorePair(
                 link,
-                new End(oldName, orders.layout().id(), old),
-                new End(newName, migration.layout().id(), next),
+                oldEnd,
+                newEnd,
                 new Courier(
                         old.outbox(),
                         next.outbox(),
                         newName,
                         threads,
                         new Express(distance, Rounds.HANGING.dividedBy(2), threads),
-                        () -> LinkSequences.tell(old, next)),
+                        () -> LinkSequences.tell(old, next),
+                        new LinkMisfits(oldEnd, newEnd)),
                 commit,
                 resolver,
                 distance,
@@ -175,19 +177,9 @@ public record StorePair(
                 : Epoch.NONE;
     }
 
-    /**
-     * Sends the new store these records again, in the place of those that it keeps at the same version. So none may come from a disk
-     * that has yet to be compared. That is asked after the packing, since a readmit which begins later outdates the parcel's stamps.
-     */
     public void retryMisfits(List<List<String>> keys) {
-        for (Parcel parcel : old.contents().parcels(keys)) {
-            if (old.fences()
-                    .read()
-                    .filter(now -> now.valid() && !now.reconciling())
-                    .isEmpty()) {
-                throw StoreException.notReady(old.name() + " is being readmitted");
-            }
-            next.side().outbox().land(parcel);
+        if (!new LinkMisfits(old, next).send(keys)) {
+            throw StoreException.notReady(old.name() + " is being readmitted");
         }
     }
 }

@@ -7,6 +7,7 @@ import dev.switchback.agent.move.stream.Courier;
 import dev.switchback.agent.move.stream.Distance;
 import dev.switchback.agent.move.stream.End;
 import dev.switchback.agent.move.stream.Express;
+import dev.switchback.agent.move.stream.FakeMisfits;
 import dev.switchback.agent.move.stream.Resolver;
 import dev.switchback.agent.move.stream.StorePair;
 import dev.switchback.protocol.Epoch;
@@ -32,8 +33,8 @@ class ViewRefreshesTest {
         Outbox.Taken nothing = new Outbox.Taken(Epoch.NONE, false, false, List.of(), false, new Parcel(1, List.of()));
         Outbox outbox = fake(Outbox.class, Map.of("take", _ -> nothing, "clear", _ -> true, "land", _ -> true));
         Express express = new Express(new Distance(1), Duration.ZERO, Runnable::run);
-        Courier courier =
-                new Courier(outbox, outbox, "next", Thread.ofPlatform().daemon()::start, express, () -> {});
+        Courier courier = new Courier(
+                outbox, outbox, "next", Thread.ofPlatform().daemon()::start, express, () -> {}, new FakeMisfits());
         Seals seals = fake(
                 Seals.class, Map.of("look", _ -> new Seals.InFlight(Epoch.NONE, List.of(Epoch.NONE), List.of(), 0)));
         StorePair ends = new StorePair(

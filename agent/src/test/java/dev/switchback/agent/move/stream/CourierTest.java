@@ -35,8 +35,9 @@ class CourierTest {
 
     private final BlockingQueue<Call> calls = new LinkedBlockingQueue<>();
     private final Express express = new Express(new Distance(1), PATIENCE, Thread.ofVirtual()::start);
-    private final Courier courier =
-            new Courier(new Scripted(), new Scripted(), "leave-0", Thread.ofVirtual()::start, express, () -> {});
+    private final FakeMisfits misfits = new FakeMisfits();
+    private final Courier courier = new Courier(
+            new Scripted(), new Scripted(), "leave-0", Thread.ofVirtual()::start, express, () -> {}, misfits);
 
     private record Call(String name, CompletableFuture<Object> answer) {}
 
@@ -126,6 +127,14 @@ class CourierTest {
         carry(take, beside);
         expect("land deposited").complete(SOME);
         expect("clear").complete(true);
+
+        misfits.exist = true;
+        carry(expect("take []"), beside);
+        expect("land deposited").complete(SOME);
+        var clear = expect("clear");
+        assertThat(passer).as("while a record is kept aside").isNotDone();
+        misfits.exist = false;
+        clear.complete(true);
 
         expect("take []").complete(beside);
         var land = expect("land");
@@ -262,7 +271,7 @@ class CourierTest {
                 Thread.startVirtualThread(work);
             }
         };
-        Courier stuck = new Courier(new Scripted(), refusing, "leave-0", depositsInLine, express, () -> {});
+        Courier stuck = new Courier(new Scripted(), refusing, "leave-0", depositsInLine, express, () -> {}, misfits);
         var bulk = new Outbox.Taken(
                 Epoch.NONE, false, false, List.of(), true, NONE, 0, true, Set.of(), false, null, List.of());
 

@@ -47,7 +47,8 @@ class LinkConfirmerTest {
                 "leave-0",
                 Thread.ofPlatform().daemon()::start,
                 new Express(new Distance(1), Duration.ZERO, Runnable::run),
-                () -> {});
+                () -> {},
+                new FakeMisfits());
         StorePair ends = new StorePair(
                 0,
                 new End("main-0", LAYOUT, null, null, null, null, null),

@@ -238,7 +238,8 @@ class FoldingTest {
                     rig.operation(Kind.PATCH, List.of("2"), "{\"seats\": [{\"no\": 1}]}"));
 
             assertThat(together(rig, trade)).allMatch(reply -> reply.startsWith("REJECTED"));
-            assertThat(rig.database.texts("SELECT booking FROM seats ORDER BY no")).containsExactly("1", "2");
+            assertThat(rig.database.texts("SELECT booking FROM seats ORDER BY no"))
+                    .containsExactly("1", "2");
         }
     }
 

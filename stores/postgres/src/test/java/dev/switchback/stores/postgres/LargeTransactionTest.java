@@ -5,6 +5,7 @@ import static dev.switchback.stores.postgres.GroupTest.served;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.switchback.agent.move.stream.StorePair;
 import dev.switchback.stores.api.Deposit;
 import dev.switchback.stores.api.Outbox;
 import java.sql.Connection;
@@ -61,6 +62,24 @@ class LargeTransactionTest {
             before.restore();
             rig.startAgent().readmit().awaitRoutes();
             assertThat(rig.old.rowsOf(rig.old.tables())).isEqualTo(rows);
+        }
+    }
+
+    @Test
+    void aWriteThatTakesAValueWhichItGaveUpIsInTheNewStoreOnceItIsAnswered() throws SQLException {
+        try (MoveRig rig = MoveRig.ofGroup("""
+                        CREATE TABLE person (id int PRIMARY KEY, email text UNIQUE);
+                        INSERT INTO person SELECT n, 'e' || n FROM generate_series(0, 5000) n""").start().fill()) {
+            rig.stopAgent();
+            rig.old.write("UPDATE person SET email = 'x' || id WHERE id > 0");
+            rig.old.write("UPDATE person SET email = 'e4999' WHERE id = 0");
+
+            StorePair ends = StorePair.open(rig.driver, rig.orders(), 0, Thread::startVirtualThread);
+            ends.settle();
+            ends.retire();
+
+            assertThat(rig.next.getFirst().texts("SELECT email FROM person WHERE id = 0"))
+                    .containsExactly("e4999");
         }
     }
 

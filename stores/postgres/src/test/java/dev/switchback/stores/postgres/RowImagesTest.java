@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.stores.api.Outbox;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -130,6 +132,43 @@ class RowImagesTest {
             rig.cutOver();
             served(rig, "INSERT INTO seat VALUES (1, 2); DELETE FROM seat WHERE n = 1");
             assertThat(rig.old.texts("SELECT n FROM seat")).containsExactly("2");
+        }
+    }
+
+    @Test
+    void aTableThatWasEmptyWhenItsPlanWasMadeIsNotReadWholeForAFewRows() throws SQLException {
+        try (MoveRig rig = MoveRig.ofGroup("CREATE TABLE pay (id int PRIMARY KEY, n int)")
+                        .start()
+                        .fill();
+                Connection lander = rig.next.getFirst().connectOwner()) {
+            rig.stopAgent();
+            String storing =
+                    "SELECT " + CODE + ".store_some_images('public.pay', '%s', array_agg(jsonb_build_array(n)), "
+                            + "array_agg(ROW(n, 0)::text)) FROM generate_series(1, %d) n";
+            String read = "SELECT pg_stat_get_xact_tuples_returned('pay_pkey'::regclass)";
+            Database.execute(lander, """
+                    ANALYZE pay; BEGIN; ALTER TABLE pay DISABLE TRIGGER USER;
+                    SET LOCAL enable_seqscan = off; SET LOCAL enable_bitmapscan = off; SET LOCAL plan_cache_mode = force_generic_plan""");
+            for (String change : List.of("update", "delete")) {
+                Database.execute(lander, storing.formatted(change, 3));
+            }
+            assertThat(number(lander, storing.formatted("insert", 2000))).isEqualTo(2000);
+
+            long before = number(lander, read);
+            for (String change : List.of("update", "delete")) {
+                assertThat(number(lander, storing.formatted(change, 3))).isEqualTo(3);
+            }
+
+            assertThat(number(lander, read) - before).isLessThan(20);
+            assertThat(number(lander, "SELECT count(*) FROM pay")).isEqualTo(1997);
+        }
+    }
+
+    private static long number(Connection connection, String query) throws SQLException {
+        try (Statement statement = connection.createStatement();
+                ResultSet row = statement.executeQuery(query)) {
+            row.next();
+            return row.getLong(1);
         }
     }
 

@@ -143,14 +143,16 @@ END $switchback$;
 
 -- The statement that makes one kind of change to a table, from the keys $1 and the rows $2. It counts the records that
 -- it has stored, or gives null if one reads otherwise than it came. The planner expects one row, as in group_plans.sql.
+-- It may expect as few of the table, for as long as the plan is kept, and would then read all of it. So each row is looked up by itself.
 CREATE FUNCTION ${code}.storing_images(_m ${code}.member, _change text) RETURNS text LANGUAGE plpgsql STABLE AS $switchback$
 BEGIN
   RETURN format(
     CASE WHEN _change = 'delete' THEN
-           'WITH gone AS (DELETE FROM %1$s t USING %2$s WHERE %3$s AND %4$s) SELECT CASE WHEN %3$s THEN cardinality($1) END'
+           'WITH gone AS (DELETE FROM %1$s t USING %2$s, %12$s WHERE %3$s AND %4$s AND %13$s) SELECT CASE WHEN %3$s THEN cardinality($1) END'
          WHEN _change = 'update' AND (_m.shared OR _m.assignments = '') OR _m.columns = '' THEN 'SELECT 0'
          WHEN _change = 'update' THEN
-           'WITH stored AS (UPDATE %1$s t SET %6$s FROM %2$s, unnest(ARRAY[k.held::%5$s]) r WHERE %3$s AND %4$s RETURNING k.held, %9$s AS image)
+           'WITH stored AS (UPDATE %1$s t SET %6$s FROM %2$s, %12$s, unnest(ARRAY[k.held::%5$s]) r WHERE %3$s AND %4$s AND %13$s
+                            RETURNING k.held, %9$s AS image)
             SELECT CASE WHEN %10$s.back_in_utc(array_agg(image))::text[] COLLATE "C" IS NOT DISTINCT FROM array_agg(held) THEN count(*) END FROM stored'
          ELSE
            'WITH given AS MATERIALIZED (SELECT %11$s AS held FROM %2$s WHERE %3$s AND NOT EXISTS (SELECT FROM %1$s t WHERE %4$s OFFSET 0)),
@@ -163,7 +165,9 @@ BEGIN
     _m.row_type, _m.assignments, _m.columns, _m.given, _m.image, ${codeName},
     -- Of a table with no key it takes only a record of one row. Any other is no row's text, and so fails.
     CASE WHEN _m.shared THEN 'CASE WHEN cardinality(k.held::text[]) = 1 THEN regexp_replace((k.held::text[])[1], ''^1[(]'', ''('') ELSE '''' END'
-         ELSE 'k.held' END);
+         ELSE 'k.held' END,
+    format('LATERAL (SELECT t.tableoid, t.ctid FROM %s t WHERE %s OFFSET 0) found(relation, place)', _m.source, _m.matches),
+    't.tableoid = found.relation AND t.ctid = found.place');
 END $switchback$;
 
 CREATE FUNCTION ${code}.store_some_images(_name text, _change text, _keys jsonb[], _rows text[]) RETURNS bigint

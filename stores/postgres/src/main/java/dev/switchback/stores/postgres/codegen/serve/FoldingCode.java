@@ -104,8 +104,7 @@ record FoldingCode(Blueprint blueprint, LayoutCode layouts) {
                 tables.stream().collect(Collectors.toMap(MappedTable::name, FoldingCode::shadowOf)));
         SqlTemplate reading = template.with("readBack", layouts.loadOne(query));
         String shadows = Sql.join(",\n", tables, table -> scopeOf(table).render(TEMPLATES + "backwards"));
-        return reading.with(
-                        "guards", Sql.lines(checked, table -> scopeOf(table).render(TEMPLATES + "guard")))
+        return reading.with("guards", Sql.lines(checked, table -> scopeOf(table).render(TEMPLATES + "guard")))
                 .with("rows", Sql.join(",\n", tables, table -> scopeOf(table).render(TEMPLATES + "rows")))
                 .with(
                         "rowsPass",
@@ -116,7 +115,9 @@ record FoldingCode(Blueprint blueprint, LayoutCode layouts) {
                                         table -> " AND\n" + scopeOf(table).render(TEMPLATES + "rows_pass")))
                 .with(
                         "alsoBackwards",
-                        mapping.adopted() ? "" : "\n" + reading.with("shadows", shadows).render(TEMPLATES + "also_backwards"))
+                        mapping.adopted()
+                                ? ""
+                                : "\n" + reading.with("shadows", shadows).render(TEMPLATES + "also_backwards"))
                 .render(TEMPLATES + "in_layout");
     }
 

@@ -26,7 +26,7 @@ public record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
         Blueprint.Migration migration = blueprint.migration();
         boolean moving = blueprint.move() != null;
         SqlTemplate shared = shared().with("isPlain", new Effects(blueprint).isPlain())
-.with("goesAsASet", new Effects(blueprint).goesAsASet());
+                .with("goesAsASet", new Effects(blueprint).goesAsASet());
         SqlTemplate template = new PendingCode(blueprint)
                 .aroundRequest(
                         deciding(

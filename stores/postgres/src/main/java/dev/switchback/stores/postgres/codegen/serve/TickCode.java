@@ -64,7 +64,9 @@ record TickCode(Blueprint blueprint, LayoutCode layouts) {
         return oneRecord.isOneRow()
                 ? oneRecord.ofRoot(template).render(TEMPLATES + "store_rows")
                 : template.with("storeRound", RoutedCode.storeRound(blueprint, template, "_keys", "_wanted"))
-.with("storeOne", RoutedCode.storeRound(blueprint, template, "(_keys[_i:_i])", "(_wanted[_i:_i])"))
+                        .with(
+                                "storeOne",
+                                RoutedCode.storeRound(blueprint, template, "(_keys[_i:_i])", "(_wanted[_i:_i])"))
                         .render(TEMPLATES + "store_records");
     }
 }
