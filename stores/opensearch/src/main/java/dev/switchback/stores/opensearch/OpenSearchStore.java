@@ -261,7 +261,10 @@ final class OpenSearchStore implements SearchStore {
                 .flatMap(from -> UserAliases.find(layouts, old)
                         .flatMap(to -> new ServingDefinition(from)
                                 .obstacleToRollback(
-                                        to, leaving, aliases(leaving).pipelineOnlyOf(from, to))));
+                                        to,
+                                        old.plan(),
+                                        leaving,
+                                        aliases(leaving).pipelineOnlyOf(from, to))));
     }
 
     @Override
@@ -269,7 +272,8 @@ final class OpenSearchStore implements SearchStore {
         List<IndexAdmin.Held> layouts = indexes.layouts(old.plan().index());
         UserAliases.find(layouts, leaving)
                 .map(ServingDefinition::new)
-                .flatMap(from -> UserAliases.find(layouts, old).map(to -> from.settingsOwedTo(to, leaving)))
+                .filter(_ -> UserAliases.find(layouts, old).isPresent())
+                .map(from -> from.settingsOwedToOld(leaving))
                 .filter(owed -> !owed.isEmpty())
                 .ifPresent(owed -> indexes.set(old.concreteIndex(), owed));
     }

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -113,9 +114,13 @@ record ServingDefinition(Held serving) {
         IndexTraits next = new IndexTraits(held.index());
         boolean isDeclared = declaresGuesses(held);
         IndexTraits planned = mappingsOf(layout.plan());
+        Predicate<Trait> mayDiffer = guess -> isDeclared || planned.decides(guess.field());
         List<String> changes = predecessor == null
                 ? uncarried(layout.plan(), next)
-                : changesSince(predecessor, now, next, guess -> isDeclared || planned.decides(guess.field()));
+                : Stream.concat(
+                                changesSince(predecessor, now, next, mayDiffer).stream(),
+                                guessedOtherwise(predecessor, now, next, mayDiffer))
+                        .toList();
         return changes.isEmpty()
                 ? Optional.empty()
                 : Optional.of(Blocker.of(
@@ -127,6 +132,20 @@ record ServingDefinition(Held serving) {
                                 + (isDeclared ? "" : orDeclare(held))));
     }
 
+    /** A guess goes by the first value to come, which in the new layout may be a live write's. The plan has named those of its sample. */
+    private static Stream<String> guessedOtherwise(
+            IndexDesign.Predecessor predecessor, IndexTraits now, IndexTraits next, Predicate<Trait> mayDiffer) {
+        Set<Integer> before = Set.copyOf(predecessor.traits());
+        Set<Integer> named = Set.copyOf(Objects.requireNonNullElse(predecessor.planned(), List.of()));
+        Set<String> unnamed = next.all().stream()
+                .filter(guess -> guess.mayBeGuessed() && !named.contains(guess.hash()) && !mayDiffer.test(guess))
+                .map(Trait::name)
+                .collect(Collectors.toSet());
+        return now.all().stream()
+                .filter(trait -> before.contains(trait.hash()) && unnamed.contains(trait.name()) && !next.has(trait))
+                .map(ServingDefinition::inWords);
+    }
+
     private static boolean declaresGuesses(Held held) {
         return held.index().at("/mappings/_meta/switchback").asString("").equals(GUESSES_MAY_DIFFER);
     }
@@ -136,13 +155,17 @@ record ServingDefinition(Held serving) {
      *
      * @param pipeline its search pipeline in words, if that is such
      */
-    Optional<Blocker> obstacleToRollback(Held old, IndexLayout own, Optional<String> pipeline) {
+    Optional<Blocker> obstacleToRollback(Held old, IndexPlan oldPlan, IndexLayout own, Optional<String> pipeline) {
         IndexDesign.Predecessor predecessor = own.design().predecessor();
         IndexTraits ofOld = new IndexTraits(old.index());
         List<Integer> planned = predecessor == null ? null : predecessor.planned();
         Predicate<Trait> isByHand = predecessor == null || planned == null
                 ? isUnplanned(own.plan(), predecessor != null)
-                : isByHand(predecessor, Set.copyOf(planned), ofOld);
+                : isByHand(
+                        predecessor,
+                        Set.copyOf(planned),
+                        ofOld,
+                        oldPlan.document().equals(own.plan().document()));
         List<String> changes = Stream.concat(
                         traits().all().stream()
                                 .filter(trait -> !ofOld.has(trait) && isByHand.test(trait))
@@ -161,13 +184,14 @@ record ServingDefinition(Held serving) {
     }
 
     /** A field that may have been guessed counts only where the old layout would have guessed it too. */
-    private Predicate<Trait> isByHand(IndexDesign.Predecessor predecessor, Set<Integer> planned, IndexTraits ofOld) {
+    private Predicate<Trait> isByHand(
+            IndexDesign.Predecessor predecessor, Set<Integer> planned, IndexTraits ofOld, boolean sharesDocuments) {
         Set<Integer> oldAtFirst = Set.copyOf(predecessor.traits());
         Set<String> decidedByOld = ofOld.all().stream()
                 .filter(trait -> oldAtFirst.contains(trait.hash()))
                 .map(Trait::field)
                 .collect(Collectors.toSet());
-        boolean guessesAlike = ofOld.guessesLike(traits()) && !declaresGuesses(serving);
+        boolean guessesAlike = sharesDocuments && ofOld.guessesLike(traits()) && !declaresGuesses(serving);
         return trait -> !planned.contains(trait.hash())
                 && (!isSetting(trait) || STATIC.matcher(trait.name()).matches())
                 && (!trait.mayBeGuessedSince(planned) || (guessesAlike && !decidedByOld.contains(trait.field())));
@@ -202,9 +226,8 @@ record ServingDefinition(Held serving) {
 
     /**
      * For a rollback from this layout: the settings of searches that it has been given since it was made, with null for one that was reset.
-     * The old layout keeps any that was changed there too.
      */
-    ObjectNode settingsOwedTo(Held old, IndexLayout own) {
+    ObjectNode settingsOwedToOld(IndexLayout own) {
         ObjectNode owed = Reply.JSON.createObjectNode();
         IndexDesign.Predecessor predecessor = own.design().predecessor();
         if (predecessor == null) {
@@ -213,15 +236,9 @@ record ServingDefinition(Held serving) {
         Map<String, JsonNode> made = new HashMap<>();
         addValues("", settingsOf(own.plan(), own.design()), made);
         JsonNode now = serving.index().path("settings");
-        IndexTraits ofOld = new IndexTraits(old.index());
-        Set<String> changedInOld = ofOld.all().stream()
-                .filter(trait -> !predecessor.traits().contains(trait.hash()))
-                .map(Trait::name)
-                .collect(Collectors.toSet());
         Stream.concat(made.keySet().stream(), now.propertyNames().stream())
-                .filter(name -> CARRIED.matcher(name).matches()
-                        && !STATIC.matcher(name).matches()
-                        && !changedInOld.contains(name))
+                .filter(name ->
+                        CARRIED.matcher(name).matches() && !STATIC.matcher(name).matches())
                 .filter(name -> !textsOf(now.path(name)).equals(textsOf(made.getOrDefault(name, owed.nullNode()))))
                 .forEach(name -> owed.set(name, now.get(name)));
         return owed;

@@ -111,6 +111,17 @@ class ServingDefinitionTest extends OnAServer {
     }
 
     @Test
+    void soDoesOneThatTheServingLayoutHadGuessedBeforeTheStart() {
+        store.write(serving, WriteAliases.FIRST, List.of(document("1", 1, "{'size':{'cm':9.99}}")));
+        IndexLayout layout = rebuilt("{}", MAPPINGS);
+        assertThat(store.obstacleToCutover(layout)).isEmpty();
+
+        store.write(layout, WriteAliases.FIRST, List.of(document("2", 1, "{'size':{'cm':5}}")));
+
+        assertThat(store.obstacleToCutover(layout).orElseThrow().message()).contains("size.cm");
+    }
+
+    @Test
     void neitherAGuessedFieldThatIsDeclaredToDifferNorAChangeOfTheNewLayoutStopsIt() {
         IndexLayout layout = rebuilt("{}", "{'dynamic':false}");
 
@@ -142,11 +153,11 @@ class ServingDefinitionTest extends OnAServer {
     }
 
     @Test
-    void aRollbackTakesBackTheSettingsThatOnlyTheNewLayoutWasGivenSinceItWasMade() {
+    void aRollbackTakesBackTheSettingsThatTheNewLayoutWasGivenSinceItWasMade() {
         behind.call("PUT", "/lamps-1/_settings", LIVE);
         IndexLayout layout = rebuilt("{'max_terms_count':7}", MAPPINGS);
         pointAlias(store, layout);
-        behind.call("PUT", "/lamps-1/_settings", "{'index.max_regex_length':11}");
+        behind.call("PUT", "/lamps-1/_settings", "{'index.max_regex_length':11,'index.max_rescore_window':9}");
         behind.call("PUT", "/lamps/_settings", """
                 {'index.max_result_window':70000,'index.query.default_field':null,'index.max_regex_length':12,'index.max_script_fields':5}""");
 
@@ -158,7 +169,37 @@ class ServingDefinitionTest extends OnAServer {
                         .filter(each -> each.getKey().matches("index\\.(max_|query).*"))
                         .map(each -> each.getKey() + "=" + each.getValue().asString()))
                 .containsExactlyInAnyOrder(
-                        "index.max_result_window=70000", "index.max_regex_length=11", "index.max_script_fields=5");
+                        "index.max_result_window=70000",
+                        "index.max_regex_length=12",
+                        "index.max_rescore_window=9",
+                        "index.max_script_fields=5");
+    }
+
+    @Test
+    void soDoesASecondRollback() {
+        IndexLayout layout = rebuilt("{}", MAPPINGS);
+        for (String window : List.of("60000", "70000")) {
+            behind.call("PUT", "/lamps-2/_settings", "{'index.max_result_window':" + window + "}");
+
+            store.passSettingsBack(layout, serving);
+
+            assertThat(behind.call("GET", "/lamps-1/_settings", "")
+                            .at("/lamps-1/settings/index/max_result_window")
+                            .asString())
+                    .isEqualTo(window);
+        }
+    }
+
+    @Test
+    void aFieldThatOnlyTheNewLayoutsDocumentsBringStopsNoRollback() {
+        IndexLayout made = rebuilt("{}", MAPPINGS);
+        ObjectNode stored = Json.MAPPER.valueToTree(made);
+        stored.withObject("/plan").put("document", "SELECT *, extras FROM record");
+        IndexLayout layout = Json.read(stored.toString(), IndexLayout.class);
+
+        store.write(layout, WriteAliases.FIRST, List.of(document("1", 1, "{'extras':{'height':'tall'}}")));
+
+        assertThat(store.obstacleToRollback(layout, serving)).isEmpty();
     }
 
     @ParameterizedTest
