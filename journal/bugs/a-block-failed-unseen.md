@@ -18,3 +18,5 @@ The client's `COMMIT` then got the tag `ROLLBACK`, as PostgreSQL gives it to any
 | `ReadsInAnOutageIT.aBlockThatThePortsOwnQuestionFailsGetsThatError` | Failed | Passed |
 
 That test shows that the error is no longer dropped. It does not reach the loss itself, for which the write must settle within a few milliseconds. A version that emptied the outbox by hand did not reach it either.
+
+**Release 0.7 has this bug.** That test was run on it, and failed as it had before the fix: the question's error was dropped, and the client heard that the new store was down.

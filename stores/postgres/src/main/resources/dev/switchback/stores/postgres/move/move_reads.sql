@@ -15,10 +15,11 @@ BEGIN
   RETURN CASE WHEN cardinality(_keys) < ${tiedEntries} THEN _keys END;
 END $switchback$;
 
--- The tables with their partitions and indexes.
+-- The tables with their partitions and indexes. pg_partition_tree would lock them, and its callers take a lock for a read.
 CREATE FUNCTION ${code}.relations_of(_tables regclass[]) RETURNS oid[] LANGUAGE plpgsql STABLE AS $switchback$
 DECLARE
-  _parts oid[] := _tables::oid[] || ARRAY(SELECT relid::oid FROM unnest(_tables) t(whole), pg_partition_tree(whole));
+  _parts oid[] := ARRAY(
+    WITH RECURSIVE parts(id) AS (SELECT unnest(_tables::oid[]) UNION ALL SELECT inhrelid FROM parts JOIN pg_inherits ON inhparent = id) TABLE parts);
 BEGIN
   RETURN _parts || ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = ANY (_parts));
 END $switchback$;
