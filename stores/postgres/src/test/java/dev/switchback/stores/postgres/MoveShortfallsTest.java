@@ -28,7 +28,6 @@ class MoveShortfallsTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void aRoleWithNoRightsCannotHoldUpTheWriters() throws SQLException {
         try (MoveRig rig = listed().start().fill();
                 Connection writer = rig.old.connectApplication();

@@ -110,7 +110,8 @@ class SealTest {
     @Test
     void norOneOfAProcedureThatClosesTheCursor() throws SQLException {
         try (HeldSession session = begin("COMMIT")) {
-            session.run("SET switchback.port = on; SET switchback.dataset = " + Fixtures.DATASET);
+            session.run("SET switchback.port = on; SET switchback.dataset = " + Fixtures.DATASET)
+                    .run("SELECT FROM switchbacksql_" + Fixtures.DATASET + ".enter('next', 0)");
 
             assertFails(
                     "0A000",

@@ -2,6 +2,7 @@ package dev.switchback.stores.postgres.codegen;
 
 import dev.switchback.stores.postgres.catalog.AgreedTables;
 import dev.switchback.stores.postgres.catalog.DumpAndPublicationRights;
+import dev.switchback.stores.postgres.catalog.GuardedLocks;
 import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.catalog.SearchPath;
 import dev.switchback.stores.postgres.codegen.blueprint.Blueprint;
@@ -68,6 +69,7 @@ public record Generator(Blueprint blueprint) {
                 new Lags(session, blueprint.old(), blueprint).function());
         session.execute(
                 "CREATE SCHEMA " + names.code() + ";\n" + Heartbeat.during(session, () -> functions(records, asked)));
+        session.execute(new GuardedLocks(names).install());
         new DumpAndPublicationRights(session, names)
                 .afterCreatingFunctions(blueprint.old().tableNames());
         if (!records.form().enums().isEmpty() && session.hasSchema(names.feed())) {

@@ -10,6 +10,7 @@ import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.catalog.DeferredDrops;
 import dev.switchback.stores.postgres.catalog.DumpAndPublicationRights;
+import dev.switchback.stores.postgres.catalog.GuardedLocks;
 import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.catalog.QueryDescriber;
 import dev.switchback.stores.postgres.catalog.SearchPath;
@@ -193,7 +194,7 @@ public record FeedInstaller(DatasetShard datasetShard) {
         }
         FeedFormat.upgrade(session, datasetShard);
         if (isNew) {
-            FeedFormat.addPosters(session, template);
+            FeedFormat.addPosters(session, datasetShard.names(), template);
         }
         new DumpAndPublicationRights(session, datasetShard.names()).afterCreatingOurs();
         return template;
@@ -203,7 +204,7 @@ public record FeedInstaller(DatasetShard datasetShard) {
     void addPosters(Session session) {
         if (session.isTrue(datasetShard.names().template().render("index/feed_posters#are_missing"))) {
             session.begin("");
-            FeedFormat.addPosters(session, templateFor(session));
+            FeedFormat.addPosters(session, datasetShard.names(), templateFor(session));
             session.commit("");
         }
     }
@@ -237,5 +238,6 @@ public record FeedInstaller(DatasetShard datasetShard) {
                         Sql.list(Errors.SYSTEM_CLASSES.stream().sorted().toList(), Sql::literal))
                 .with("keysAsked", template.render("index/feed#keys_asked"))
                 .render("index/feed#documents"));
+        session.execute(new GuardedLocks(datasetShard.names()).guardNewFunctions());
     }
 }

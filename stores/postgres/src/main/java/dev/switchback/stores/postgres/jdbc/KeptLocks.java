@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres.jdbc;
 
 import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.sql.DatasetLock;
 import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.time.Duration;
 import java.util.HashMap;
@@ -152,7 +153,7 @@ final class KeptLocks {
 
     private static List<String> each(Session session, String function, Set<String> locks, Set<String> butFor) {
         Object names = locks.stream().filter(lock -> !butFor.contains(lock)).toArray(String[]::new);
-        return session.texts(SCOPE.with("function", function).render("jdbc/kept_locks#each"), names);
+        return session.texts(SCOPE.with("function", function).with("sharers", DatasetLock.sharers()).render("jdbc/kept_locks#each"), names);
     }
 
     private void letGo() {

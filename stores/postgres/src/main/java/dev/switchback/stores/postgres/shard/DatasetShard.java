@@ -117,21 +117,15 @@ public record DatasetShard(Server server, Names names, Slicing slicing, int inde
             LockMode mode,
             LockAttempt attempt,
             String statements) {
-        String locking =
-                Sql.join("", gates(session), gate -> "LOCK " + gate + " IN " + LockMode.WRITERS.sql + " MODE;");
+        String locking = "SELECT " + names.code() + ".lock_gate();";
         commitSwap(session, locking + sequencesFirst(sequences, attempt), tables, mode, attempt, statements);
     }
 
     /** The views that the port's transactions lock first. */
     public List<String> gates() {
         try (Session session = server.brief()) {
-            return gates(session);
+            return session.texts(names.template().fill("SELECT gate || '.gate' FROM (${gates}) g"));
         }
-    }
-
-    private List<String> gates(Session session) {
-        return session.texts(
-                "SELECT gate || '.gate' FROM (" + names.template().render("codegen/capture/gate#schemas") + ") g");
     }
 
     /** The same, with statements that take other locks just before. */
@@ -191,10 +185,17 @@ public record DatasetShard(Server server, Names names, Slicing slicing, int inde
         });
     }
 
+    /** Those that a step which was held up has to wait for. It first sees to it that a stranger at the gate need not be among them. */
     public List<LockHolder> holders(List<String> tables, LockMode mode) {
         try (Session session = server.brief()) {
+            SqlTemplate template = names.template();
+            boolean guards = session.isTrue(template.render("codegen/capture/guarded_gate#is_there"));
+            if (guards) {
+                session.execute(template.render("codegen/capture/guarded_gate#guard"));
+            }
             return session.records(
-                    names.template().render("catalog/catalog#holders"),
+                    template.with("isAUser", guards ? template.render("codegen/capture/guarded_gate#is_a_user") : true)
+                            .render("catalog/catalog#holders"),
                     LockHolder.class,
                     tables.toArray(String[]::new),
                     mode == LockMode.EVERYONE,

@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres.shard;
 
 import dev.switchback.stores.api.SearchStore;
+import dev.switchback.stores.postgres.catalog.GuardedLocks;
 import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.codegen.blueprint.Blueprint;
 import dev.switchback.stores.postgres.codegen.capture.LatePosts;
@@ -54,6 +55,7 @@ public final class FeedFormat {
                             .with("writes", writes(template, keys))
                             .render("index/feed_suspensions#to_format_4"));
             session.execute(template.render("index/feed_sources#to_format_5"));
+            session.execute(new GuardedLocks(names).guardNewFunctions());
         }
         Installed.requireFormat(session, names.feed(), "format", CURRENT);
         if (!session.isTrue(names.template().render("index/feed_batches#are_there"))) {
@@ -68,17 +70,19 @@ public final class FeedFormat {
                     .with("documentBytes", SearchStore.LARGEST_DOCUMENT)
                     .with("waiting", waitingIn(template, "${feed}.outbox"))
                     .render("index/feed_batches#add_if_missing"));
+            session.execute(new GuardedLocks(names).guardNewFunctions());
         }
     }
 
     /** Does nothing if the outbox is in use for long. The session's search path must have the keys' operators. */
-    public static void addPosters(Session session, SqlTemplate ofKeys) {
+    public static void addPosters(Session session, Names names, SqlTemplate ofKeys) {
         SqlTemplate template = ofKeys.with("backlog", BACKLOG);
         session.execute(template.with("firstEntries", template.render("index/feed_posters#first_entries"))
                 .with("waitingInOutbox", waitingIn(template, "${feed}.outbox"))
                 .with("waitingInEntries", waitingIn(template, "unnest(_entries)"))
                 .with("landedInOutbox", template.render("index/feed#landed_in_outbox"))
                 .render("index/feed_posters#add"));
+        session.execute(new GuardedLocks(names).guardNewFunctions());
     }
 
     private static String waitingIn(SqlTemplate template, String entries) {

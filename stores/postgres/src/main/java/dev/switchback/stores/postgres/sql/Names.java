@@ -9,13 +9,7 @@ package dev.switchback.stores.postgres.sql;
 public record Names(String dataset, String state, String code) {
     public static final int SHELF_LOCK = 0x53574210;
 
-    private static final int FENCE_LOCKS = 0x53574200;
-    private static final int STRUCTURE_LOCKS = 0x53574201;
-    private static final int HOLD_LOCKS = 0x53574202;
     private static final int BUILD_LOCKS = 0x53574203;
-    private static final int CARRIER_LOCKS = 0x53574204;
-    private static final int UNWRAPPED_LOCKS = 0x53574205;
-    private static final int GATE_LOCKS = 0x53574220;
     private static final int WRITER_LOCKS = 0x53574221;
     private static final int WARMING_LOCKS = 0x53574212;
     private static final int SLOT_LOCKS = 0x53574211;
@@ -69,15 +63,19 @@ public record Names(String dataset, String state, String code) {
 
     /** As a literal, the name of a setting of this dataset's own. */
     public String setting(String purpose) {
-        return Sql.literal("switchback." + purpose + "_" + (dataset.hashCode() & Integer.MAX_VALUE));
+        return Sql.literal("switchback." + purpose + "_" + lockNumber());
+    }
+
+    int lockNumber() {
+        return dataset.hashCode() & Integer.MAX_VALUE;
     }
 
     public SqlTemplate template() {
-        int lock = dataset.hashCode() & Integer.MAX_VALUE;
+        int lock = lockNumber();
         SqlTemplate gate = new SqlTemplate().with("gatePrefix", Sql.literal("switchbackgate_" + dataset + "_"));
         return gate.with("gates", gate.render("codegen/capture/gate#schemas"))
                 .with("gateName", Sql.literal(gate()))
-                .with("gateLock", GATE_LOCKS + ", " + lock)
+                .with("gateLock", DatasetLock.GATE.key(this))
                 .with("writerLocks", WRITER_LOCKS)
                 .with("state", state)
                 .with("stateName", Sql.literal(state))
@@ -98,11 +96,16 @@ public record Names(String dataset, String state, String code) {
                 .with("depositLocks", ((long) lock << 32) + FIRST_DEPOSIT_LOCK)
                 .with("linkLocks", ((long) lock << 32) + FIRST_LINK_LOCK)
                 .with("wrapped", Sql.literal("switchback.wrapped_" + lock))
-                .with("fenceLock", FENCE_LOCKS + ", " + lock)
-                .with("carrierLock", CARRIER_LOCKS + ", " + lock)
-                .with("unwrappedLock", UNWRAPPED_LOCKS + ", " + lock)
-                .with("structureLock", STRUCTURE_LOCKS + ", " + lock)
-                .with("holdLock", HOLD_LOCKS + ", " + lock)
+                .with("fenceLock", DatasetLock.FENCE.key(this))
+                .with("carrierLock", DatasetLock.CARRIER.key(this))
+                .with("unwrappedLock", DatasetLock.UNWRAPPED.key(this))
+                .with("structureLock", DatasetLock.STRUCTURE.key(this))
+                .with("holdLock", DatasetLock.HOLD.key(this))
+                .with("shareStructure", DatasetLock.STRUCTURE.statement(this, true))
+                .with("lockStructure", DatasetLock.STRUCTURE.statement(this, false))
+                .with("shareCarrier", DatasetLock.CARRIER.statement(this, true))
+                .with("lockCarrier", DatasetLock.CARRIER.statement(this, false))
+                .with("lockFence", DatasetLock.FENCE.statement(this, false))
                 .with("underWay", Sql.literal("switchback.under_way_" + lock))
                 .with("lastNote", Sql.literal("switchback.last_note_" + lock))
                 .with("parking", Sql.literal("switchback.parking_" + lock))

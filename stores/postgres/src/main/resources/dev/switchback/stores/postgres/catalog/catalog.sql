@@ -239,13 +239,14 @@ WHERE has_schema_privilege(t.relnamespace, 'USAGE') AND has_table_privilege(t.oi
 ORDER BY 1
 
 -- name: holders
--- The transactions that hold our advisory locks, the port's gate, or one of the tables in a mode that is in the way.
+-- The transactions that hold our locks, the port's gate, or one of the tables in a mode that is in the way. Steps pass strangers by.
 SELECT DISTINCT coalesce(l.pid, 0) AS pid, l.virtualtransaction AS transaction,
        coalesce('pid ' || l.pid || coalesce(' (' || nullif(concat_ws(', ', a.usename, nullif(a.application_name, '')), '') || ')', ''),
                 'a prepared transaction') AS description
 FROM pg_locks l LEFT JOIN pg_stat_activity a USING (pid)
 WHERE l.granted AND l.pid IS DISTINCT FROM pg_backend_pid() AND l.database = (SELECT oid FROM pg_database WHERE datname = current_database())
-  AND (l.locktype = 'advisory' AND l.objsubid = 2 AND (l.classid::bigint, l.objid::bigint) IN ((${fenceLock}), (${carrierLock}), (${structureLock}))
+  AND (l.locktype = 'advisory' AND l.objsubid = 2 AND (l.classid::bigint, l.objid::bigint) IN ((${fenceLock}), (${carrierLock}), (${structureLock})) AND ${isAUser}
+       OR l.relation IN (SELECT to_regclass(${stateName} || name) FROM unnest('{.fence_lock,.carrier_lock,.structure_lock}'::text[]) name) AND l.mode <> 'AccessShareLock'
        OR coalesce(pg_partition_root(l.relation), l.relation) IN (SELECT to_regclass(name) FROM unnest(?::text[]) name) AND (? OR l.mode NOT IN ('AccessShareLock', 'RowShareLock'))
        OR l.relation IN (SELECT to_regclass(gate || '.gate') FROM (${gates}) g)
-          AND (? OR l.mode = 'RowExclusiveLock' AND to_regnamespace(${moveName}) IS NOT NULL))
+          AND (? OR l.mode = 'RowExclusiveLock' AND to_regnamespace(${moveName}) IS NOT NULL) AND ${isAUser})

@@ -29,11 +29,13 @@ SELECT EXISTS (SELECT FROM pg_stat_activity WHERE pid = ? AND wait_event = 'PgSl
 SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE pid = ? AND wait_event = 'PgSleep'
 
 -- name: each
--- Gives those for which the call succeeds.
+-- Gives those for which the call succeeds. A key of a dataset's own here is left out: under our role it would hold up what a stranger cannot.
 SELECT name FROM unnest(?::text[]) name, string_to_array(name, ' ') part,
   LATERAL (SELECT part[2]::oid::integer, part[3]::oid::integer, part[2]::bigint << 32 | part[3]::bigint) key(high, low, whole)
-WHERE CASE concat(part[1], part[4])
+WHERE CASE CASE WHEN NOT (part[1] = '2' AND EXISTS (
+                  SELECT FROM pg_proc WHERE proname IN (${sharers}) AND strpos(prosrc, format('(%s, %s)', high, low)) > 0 AND pg_has_role(proowner, 'USAGE')))
+                THEN concat(part[1], part[4]) END
         WHEN '1ExclusiveLock' THEN ${function}(whole)
         WHEN '2ExclusiveLock' THEN ${function}(high, low)
         WHEN '1ShareLock' THEN ${function}_shared(whole)
-        ELSE ${function}_shared(high, low) END
+        WHEN '2ShareLock' THEN ${function}_shared(high, low) END

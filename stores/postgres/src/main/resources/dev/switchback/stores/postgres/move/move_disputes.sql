@@ -8,7 +8,7 @@ FROM ${move}.ranges WHERE link = ${link} AND (copied OR copied_to IS NOT NULL) O
 -- name: enter
 -- The row lock has agents take turns, and keeps the readmit from ending before this commits.
 SET LOCAL lock_timeout = '2s';
-SELECT pg_advisory_xact_lock_shared(${structureLock}), pg_advisory_xact_lock_shared(${carrierLock});
+DO $switchback$ BEGIN ${shareStructure} ${shareCarrier} END $switchback$;
 SELECT FROM ${move}.links WHERE link = ${link} FOR NO KEY UPDATE;
 SELECT ${code}.require_reconciling(${link}, ${epoch})
 

@@ -393,16 +393,18 @@ END $switchback$;
 -- Records still land meanwhile. Under an earlier release's functions they would not, so there nothing is held.
 SET LOCAL lock_timeout = ${waitMs};
 SET LOCAL idle_in_transaction_session_timeout = ${idleMs};
-SELECT pg_advisory_xact_lock_shared(${structureLock});
 DO $switchback$ BEGIN
+  ${shareStructure}
   IF to_regproc(${codeName} || '.note_wanted') IS NOT NULL THEN
     PERFORM ${code}.note_wanted();
   END IF;
   IF to_regproc(${codeName} || '.lock_gate') IS NOT NULL THEN
     PERFORM ${code}.lock_gate();
   END IF;
-END $switchback$;
-SELECT pg_advisory_xact_lock(${fenceLock}) WHERE to_regproc(${codeName} || '.lock_slices') IS NOT NULL
+  IF to_regproc(${codeName} || '.lock_slices') IS NOT NULL THEN
+    ${lockFence}
+  END IF;
+END $switchback$
 
 -- name: is_valid
 boot = (SELECT token FROM ${code}.running)

@@ -190,7 +190,7 @@ SELECT set_config('switchback.key_order', ?, true)
 
 -- name: note_order
 SET LOCAL lock_timeout = '3s';
-SELECT pg_advisory_xact_lock_shared(${structureLock});
+DO $switchback$ BEGIN ${shareStructure} END $switchback$;
 SELECT ${code}.note_key_order(${order});
 
 -- name: validations
@@ -215,9 +215,11 @@ END $switchback$;
 -- name: drop_idle
 -- No landing is then left with one table, and waiting for the next.
 DO $switchback$ BEGIN
-  PERFORM set_config('lock_timeout', '100ms', true), pg_advisory_xact_lock_shared(${structureLock});
+  PERFORM set_config('lock_timeout', '100ms', true);
+  ${shareStructure}
   IF ${code}.holds_keys() AND NOT ${code}.needs_keys() THEN
-    PERFORM pg_advisory_xact_lock(${carrierLock}), ${code}.drop_idle_keys();
+    ${lockCarrier}
+    PERFORM ${code}.drop_idle_keys();
   END IF;
 EXCEPTION WHEN lock_not_available THEN
   NULL;

@@ -58,7 +58,7 @@ SELECT to_regproc(${codeName} || '.store_last_writes') IS NOT NULL
 -- name: claim
 -- Agents take turns by these rows. In doubt, as in a readmit, no landing sets off a delete action.
 SET LOCAL idle_in_transaction_session_timeout = '30s';
-SELECT pg_advisory_xact_lock_shared(${structureLock});
+DO $switchback$ BEGIN ${shareStructure} END $switchback$;
 UPDATE ${move}.links SET doubt = true
 
 -- name: behind

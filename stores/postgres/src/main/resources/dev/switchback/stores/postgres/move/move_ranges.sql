@@ -443,7 +443,9 @@ WITH uncommitted AS (
   INSERT INTO ${move}.writers
   SELECT DISTINCT coalesce(a.usename || coalesce(' (' || nullif(a.application_name, '') || ')', ''), 'a prepared transaction'), now()
   FROM pg_locks l LEFT JOIN pg_stat_activity a USING (pid)
-  WHERE l.granted AND l.locktype = 'advisory' AND l.objsubid = 2 AND (l.classid::bigint, l.objid::bigint) = (${unwrappedLock})
+  WHERE l.granted AND CASE WHEN to_regclass(${stateName} || '.unwrapped_lock') IS NULL
+                           THEN l.locktype = 'advisory' AND l.objsubid = 2 AND (l.classid::bigint, l.objid::bigint) = (${unwrappedLock})
+                           ELSE l.relation = to_regclass(${stateName} || '.unwrapped_lock') AND l.mode = 'RowShareLock' END
     AND l.database = (SELECT oid FROM pg_database WHERE datname = current_database()) AND (l.pid IS NULL OR a.pid IS NOT NULL))
 DELETE FROM ${move}.writers
 WHERE ctid = ANY (ARRAY(SELECT ctid FROM ${move}.writers WHERE at < now() - interval '5 seconds' FOR UPDATE SKIP LOCKED))

@@ -8,7 +8,7 @@ DECLARE
   _changed json;
   _statement text;
 BEGIN
-  PERFORM pg_advisory_xact_lock_shared(${structureLock});
+  ${shareStructure}
   IF to_regclass(${codeName} || '.redefined') IS NULL OR to_regnamespace(${moveName}) IS NULL THEN
     RETURN;
   END IF;

@@ -1,7 +1,7 @@
 -- The constraints that a move's new store gets just before the first of its links serves alone.
 
 -- name: enter
-SELECT pg_advisory_xact_lock_shared(${structureLock})
+DO $switchback$ BEGIN ${shareStructure} END $switchback$
 
 -- name: take_turn
 -- It gives no row to a call that comes late, under another move.

@@ -17,7 +17,7 @@ END IF;
 
 -- name: own_calls
 -- Our own calls take the structure lock before any table, so none of them is left holding one table and wanting the next.
-PERFORM pg_advisory_xact_lock(${structureLock});
+${lockStructure}
 
 -- name: sequences
 -- LOCK takes no sequence, and neither of these changes one. The first stops readers too, but unlike the second it writes no row of

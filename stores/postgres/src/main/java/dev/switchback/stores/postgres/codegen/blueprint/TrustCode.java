@@ -17,7 +17,7 @@ public record TrustCode(Names names) {
     public String functions(Blueprint blueprint) {
         boolean splitting = blueprint.migration() != null;
         SqlTemplate template = template()
-                .with("isOurs", render("is_ours"))
+                .with("isOurs", isOurs())
                 .with("storingEntry", storingEntry())
                 .with("landing", landing());
         return String.join(
@@ -30,6 +30,11 @@ public record TrustCode(Names names) {
                         : template.with("unboundGuard", Sql.literal(TriggerGuard.AS_PRINTED))
                                 .with("boundGuard", Sql.literal(template.render(TEMPLATES + "bound_guard")))
                                 .render(TEMPLATES + "bind_guards"));
+    }
+
+    /** A condition: the session has our role's rights. */
+    public String isOurs() {
+        return render("is_ours");
     }
 
     /** The condition of our own triggers. */

@@ -2,6 +2,7 @@ package dev.switchback.stores.postgres.codegen.capture;
 
 import dev.switchback.stores.postgres.catalog.DeferredDrops;
 import dev.switchback.stores.postgres.codegen.blueprint.Blueprint;
+import dev.switchback.stores.postgres.codegen.blueprint.TrustCode;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Sql;
@@ -33,12 +34,15 @@ public record GateCode(Blueprint blueprint) {
                 .with("keepOutsiders", isOld ? aroundProcedure.render("move/move_untriggered#after_commits") : "")
                 .with("eventTriggers", DeferredDrops.eventTriggers())
                 .with("unadmitted", base.render("codegen/capture/unfenced#unadmitted"))
+                .with("isOurs", new TrustCode(names).isOurs())
+                .with("portSecret", Sql.literal(names.code() + ".port_secret"))
                 .with("recorded", names.setting("recorded"))
                 .with("toldOfIndex", names.setting("told_of_index"));
         return String.join(
                 "\n",
                 template.render("codegen/capture/gate#functions"),
                 isOldOfGroup ? template.render("move/move_named_rows#functions") : "",
+                template.render("codegen/capture/guarded_gate#functions"),
                 template.render("codegen/capture/told_types#functions"),
                 template.render("codegen/capture/writers#functions"),
                 move == null

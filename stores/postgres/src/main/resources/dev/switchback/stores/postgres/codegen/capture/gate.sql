@@ -2,7 +2,7 @@
 --
 -- The gate is an empty view that each of the port's transactions locks first. Unlike a call, LOCK takes no snapshot.
 -- Whatever changes the answer of enter renames the gate's schema, so a later LOCK fails, and the port asks again.
--- That only spares errors: the triggers still check the fence. There is one gate, unless a dump was restored over it.
+-- That only spares errors: the triggers still check the fence. There is one gate, unless a dump was restored over it, or guarded_gate.sql has added one.
 --
 -- A schema's rename has every session of the database plan everything anew. So in a move, which turns the gate at each
 -- step, the port also names the latch, a constraint that checks nothing, and only that is renamed.
@@ -42,6 +42,7 @@ DECLARE
   _gate text;
 BEGIN
   FOR _gate IN ${gates} LOOP
+    CONTINUE WHEN ${state}.is_left_to_strangers(_gate);
     EXECUTE format('LOCK %s.gate IN SHARE ROW EXCLUSIVE MODE', _gate);
   END LOOP;
 EXCEPTION WHEN invalid_schema_name THEN
@@ -98,7 +99,7 @@ $switchback$;
 CREATE OR REPLACE FUNCTION ${sql}.enter(store text, shard integer, OUT admission text, OUT type_names text)
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $switchback$
 DECLARE
-  _gate text := (SELECT min(gate) FROM (${gates}) g);
+  _gate text := ${state}.gate_of_session();
 BEGIN
   PERFORM ${state}.require_shard(shard, store);
   -- pg_dump forbids views in its session. This call is a transaction of its own.
@@ -284,6 +285,7 @@ BEGIN
   IF NOT EXISTS (SELECT FROM ${code}.readable_fences) THEN
     RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: the server waits for the controllers to admit it';
   END IF;
+  PERFORM ${code}.mark_as_port();
   IF NOT ${isOld} THEN
     _gaps := ${code}.gaps((SELECT min(link) FROM ${move}.links));
     _pass_digest := (SELECT encode(sha256(convert_to(pass, 'UTF8')), 'hex') FROM ${move}.pass);
@@ -317,6 +319,13 @@ DECLARE
   _gate text;
 BEGIN
   FOR _gate IN ${gates} LOOP
+    IF to_regproc(${stateName} || '.is_left_to_strangers') IS NOT NULL THEN
+      IF ${state}.is_left_to_strangers(_gate) AND ${state}.is_held_by(_gate, false) THEN
+        -- A later look drops it. See shelf.sql.
+        EXECUTE format('ALTER SCHEMA %s RENAME TO switchbackgone_own_%s', _gate, _gate::regnamespace::oid);
+        CONTINUE;
+      END IF;
+    END IF;
     EXECUTE format('LOCK %s.gate', _gate);
   END LOOP;
 END

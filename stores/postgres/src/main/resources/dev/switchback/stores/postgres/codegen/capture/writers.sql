@@ -1,5 +1,5 @@
 -- Who writes by SQL: a session of the port, an agent, an earlier release's wrapper, or a direct writer, which is any other.
--- Each says so itself. That guards against mistakes, and not against attackers.
+-- Any role can make any setting, so in a move, where it matters, a session's word counts only beside something that no setting gives.
 
 -- name: functions
 -- Words that are numbers are left out, since a name with a process id in it would fill the list.
@@ -7,9 +7,9 @@ CREATE FUNCTION ${code}.writer_name() RETURNS text STABLE
 RETURN session_user || coalesce(
   ' (' || nullif(regexp_replace(current_setting('application_name'), '\m[0-9a-f]*[0-9][0-9a-f]*\M', '*', 'g'), '') || ')', '');
 
-CREATE FUNCTION ${code}.is_port() RETURNS boolean STABLE RETURN current_setting('switchback.port', true) IS NOT DISTINCT FROM 'on';
+CREATE FUNCTION ${code}.claims_port() RETURNS boolean STABLE RETURN current_setting('switchback.port', true) IS NOT DISTINCT FROM 'on';
 
-CREATE FUNCTION ${code}.is_agent() RETURNS boolean STABLE RETURN current_setting('application_name') = 'switchback';
+CREATE FUNCTION ${code}.is_agent() RETURNS boolean STABLE RETURN current_setting('application_name') = 'switchback' AND ${isOurs};
 
 CREATE FUNCTION ${code}.is_wrapper() RETURNS boolean STABLE RETURN current_setting('switchback.wrapper', true) IS NOT DISTINCT FROM 'on';
 
@@ -53,12 +53,30 @@ END $switchback$;
 
 -- Each of our triggers begins with this. A body of this kind is bound to its operators now, and the planner puts it in line.
 CREATE FUNCTION ${code}.note_writer() RETURNS boolean RETURN CASE
-  WHEN ${code}.is_port() THEN
+  WHEN ${code}.claims_port() THEN
     current_setting(${toldOfIndex}, true) = 'on' OR to_regnamespace(${feedName}) IS NULL OR ${code}.tell_port_of_index()
   ELSE current_setting(${recorded}, true) = ${code}.writer_today() OR ${code}.is_agent() OR ${code}.is_wrapper()
     OR ${code}.record_direct_writer() END;
 
 -- name: in_a_move
+-- A session that has entered bears a mark: a setting whose name is a secret, and is of no use to another process. That a setting is
+-- known outlasts a rollback and DISCARD ALL, and making one writes nothing.
+CREATE SEQUENCE ${code}.port_secret;
+SELECT setval(${portSecret}, 1 + (random() * 2 ^ 52)::bigint);
+CREATE FUNCTION ${code}.port_mark() RETURNS text
+RETURN 'switchback.entered_' || encode(sha256(int8send(pg_sequence_last_value(${portSecret})) || int4send(pg_backend_pid())), 'hex');
+
+CREATE FUNCTION ${code}.mark_as_port() RETURNS boolean RETURN set_config(${code}.port_mark(), '', true) IS NOT NULL;
+
+-- One that has entered another dataset here holds that one's gate.
+CREATE FUNCTION ${code}.may_pass_for_port() RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $switchback$
+BEGIN
+  RETURN CASE WHEN ${isOurs} THEN true WHEN ${code}.holds_gate() THEN ${code}.mark_as_port() ELSE false END;
+END $switchback$;
+
+CREATE FUNCTION ${code}.is_port() RETURNS boolean
+RETURN ${code}.claims_port() AND (current_setting(${code}.port_mark(), true) IS NOT NULL OR ${code}.may_pass_for_port());
+
 -- Its row in the list shows only once it has committed, and its lock until then.
 CREATE FUNCTION ${code}.list_writer(_who text) RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
@@ -78,7 +96,7 @@ DECLARE
   _link ${move}.fences;
   _met integer[] := '{}';
   _told text := coalesce(current_setting(${told}, true), '');
-  _is_own boolean := coalesce(current_setting(${wrapped}, true), '') <> '';
+  _is_own boolean := coalesce(current_setting(${wrapped}, true), '') <> '' AND (${isOurs} OR ${code}.is_wrapper());
 BEGIN
   FOREACH _link IN ARRAY _open LOOP
     CONTINUE WHEN _link.alone OR _link.link = ANY (_met);
