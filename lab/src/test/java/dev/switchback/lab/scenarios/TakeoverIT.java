@@ -91,7 +91,7 @@ class TakeoverIT extends MoveScenario {
         assertThat(session(Side.NEW).texts(KEPT)).containsExactlyInAnyOrderElementsOf(toKeep);
 
         run("cutover");
-        assertThatThrownBy(() -> earlierWrapper.run(wrappedWrite(ANN, 4))).hasMessageContaining("0A000");
+        assertThatThrownBy(() -> earlierWrapper.run(wrappedWrite(ANN, 4))).hasMessageContaining("42883");
         expectPayInBothStores(ANN, "1");
     }
 

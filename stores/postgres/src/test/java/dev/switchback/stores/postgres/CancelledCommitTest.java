@@ -335,12 +335,9 @@ class CancelledCommitTest {
 
     /** Only a transaction that has an id waits for the standbys at its commit. */
     private static boolean readingTransactionWaits(Rig rig) throws SQLException {
-        try (Connection connection = rig.database.connectApplication();
-                Statement statement = connection.createStatement()) {
-            connection.setAutoCommit(false);
-            statement.execute("SET TRANSACTION READ ONLY; " + EarlierWrapper.BEGIN);
-            ResultSet id = statement.executeQuery("SELECT pg_current_xact_id_if_assigned() IS NOT NULL");
-            return id.next() && id.getBoolean(1);
+        try (PortSession port = new PortSession(rig.database, "main")) {
+            port.begin("READ ONLY").call("before_commit()");
+            return port.text("SELECT pg_current_xact_id_if_assigned()") != null;
         }
     }
 

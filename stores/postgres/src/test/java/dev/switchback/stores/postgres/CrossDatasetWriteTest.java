@@ -16,8 +16,9 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 
-/** A routed or wrapped write of one dataset, which cascades into another that is moving. */
+/** A write of one dataset, routed or on the port, which cascades into another that is moving. */
 class CrossDatasetWriteTest {
     /** A rig moves one dataset, so these stand in for the trigger and the await_carried of another move. */
     private static final String MOVE_THAT_IS_BEHIND = """
@@ -49,12 +50,13 @@ class CrossDatasetWriteTest {
                 Rig.served(delete(people, "1"));
                 assertThat(move.next.getFirst().texts("TABLE leave")).containsExactlyInAnyOrder("2", "4", "5");
 
-                deleteAndWait(move.old, 4);
+                assertThat(deleteOnThePort(move.old, 4))
+                        .singleElement()
+                        .satisfies(note -> assertThat(note.get("dataset").asString()).isEqualTo(Fixtures.DATASET));
+                Rig.served(move.settleRead());
                 assertThat(move.next.getFirst().texts("TABLE leave")).containsExactlyInAnyOrder("2", "5");
 
                 move.stopAgent();
-
-                assertThatThrownBy(() -> deleteAndWait(move.old, 5)).hasFieldOrPropertyWithValue("SQLState", "SB503");
 
                 Rig.served(delete(people, "3"));
                 assertThatThrownBy(() -> delete(people, "2"))
@@ -150,19 +152,10 @@ class CrossDatasetWriteTest {
                         failed -> assertThat(failed.problem().status()).isEqualTo(504));
     }
 
-    /** As the wrapper does. */
-    private static void deleteAndWait(Database store, int id) throws SQLException {
-        try (Connection connection = store.connectApplication();
-                Statement statement = connection.createStatement()) {
-            connection.setAutoCommit(false);
-            statement.execute("SELECT switchbacksql_people.begin(NULL)");
-            statement.execute("DELETE FROM people WHERE id = " + id);
-            ResultSet row = statement.executeQuery(
-                    "SELECT current_setting('" + OtherMoves.SETTING + "'), pg_current_xact_id()::text");
-            row.next();
-            String waiting = "SELECT " + row.getString(1) + ".await_carried(" + row.getLong(2) + ")";
-            connection.commit();
-            statement.execute(waiting);
+    /** Gives what the port is told to settle. */
+    private static List<JsonNode> deleteOnThePort(Database store, int id) throws SQLException {
+        try (PortSession port = new PortSession(store, "main", "people")) {
+            return port.begin().run("DELETE FROM people WHERE id = " + id + "; COMMIT").notes();
         }
     }
 

@@ -52,19 +52,6 @@ class DirectSqlTest {
     }
 
     @Test
-    void theWrapperOfAnEarlierReleaseGoesOnWritingAndIsNamedAgainstCutover() throws SQLException {
-        try (MoveRig move =
-                new MoveRig(SCHEMA, PEOPLE).refusingDirectSql().start().fill()) {
-            move.old.write(
-                    "SET application_name = leave; BEGIN; " + EarlierWrapper.BEGIN + "; UPDATE people SET n = 1");
-            move.old.write("COMMIT");
-
-            move.awaitFacts(facts ->
-                    facts.move().writers().contains("application (leave) through the wrapper of an earlier release"));
-        }
-    }
-
-    @Test
     void whereItIsAllowedItWaitsOutTheReadmitOfTheNewStore() throws Exception {
         try (MoveRig move = new MoveRig(SCHEMA, PEOPLE).start().fill();
                 Connection repeatable = move.old.connectApplication();

@@ -42,20 +42,16 @@ class DumpTest {
     }
 
     @Test
-    void theFunctionThatEarlierReleasesLeftIsReplacedAndTheirClientsStillCallIt() throws Exception {
+    void theFunctionThatEarlierReleasesLeftIsDropped() throws Exception {
         try (Rig rig = Rig.ofCase("json-to-table").adopt()) {
             rig.database.alter(Names.of(Fixtures.DATASET).template().fill("""
-                    DROP FUNCTION ${sql}.begin_step CASCADE; ALTER FUNCTION ${sql}.begin_transaction RENAME TO begin;
+                    CREATE FUNCTION ${sql}.begin(text) RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
                     COMMENT ON SCHEMA ${code} IS NULL"""));
 
             rig.follow();
 
             assertRestores(rig.database);
-            Indexed.feed(rig);
-            assertThat(rig.database.texts(EarlierWrapper.BEGIN))
-                    .singleElement()
-                    .asString()
-                    .contains("epochs");
+            assertThat(rig.database.texts("SELECT proname FROM pg_proc WHERE proname = 'begin'")).isEmpty();
         }
     }
 

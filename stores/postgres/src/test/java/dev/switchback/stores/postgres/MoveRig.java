@@ -813,18 +813,13 @@ final class MoveRig implements AutoCloseable {
     }
 
     private DataReply commitAndSettle(String sql) throws SQLException {
-        try (Connection connection = old.connectApplication();
-                Statement statement = connection.createStatement()) {
-            connection.setAutoCommit(false);
-            ResultSet row = statement.executeQuery(EarlierWrapper.BEGIN + ", pg_current_xact_id()::text");
-            row.next();
-            SqlTicket ticket = Json.read(row.getString(1), SqlTicket.class);
-            SettleRequest request = new SettleRequest(
-                    orders.name(), ticket.layout(), ticket.parts().getFirst(), row.getLong(2), false);
-
-            Database.execute(connection, sql);
-            connection.commit();
-            return settle(request);
+        try (PortSession port = new PortSession(old, store.name(), orders.name())) {
+            List<Epoch> epochs =
+                    List.of(Json.MAPPER.treeToValue(port.enter().at("/links/0/epochs"), Epoch[].class));
+            long transaction = Long.parseLong(port.begin().text("SELECT pg_current_xact_id()"));
+            port.run(sql).run("COMMIT");
+            return settle(
+                    new SettleRequest(orders.name(), layout.id(), new SqlTicket.Part(0, epochs), transaction, false));
         }
     }
 

@@ -132,6 +132,7 @@ class StrangersTest {
                     "SET LOCAL switchback.port = on",
                     "SET LOCAL switchback.port = on; SELECT set_config(%s, '<0>', true)".formatted(NAMES.setting("told")),
                     "SET LOCAL application_name = switchback",
+                    "SET LOCAL switchback.wrapper = on",
                     "SELECT set_config(${wrapped}, 'all', true)")) {
                 assertThatThrownBy(() -> rig.old.write(NAMES.template().fill(claim) + "; UPDATE notes SET body = 'a'"))
                         .as(claim)

@@ -367,13 +367,6 @@ class WholeTransactionTest {
     }
 
     @Test
-    void anEarlierReleasesWrapperIsTurnedAway() throws SQLException {
-        Database next = cutOver("").next.getFirst();
-
-        assertThatThrownBy(() -> next.write(EarlierWrapper.BEGIN)).hasFieldOrPropertyWithValue("SQLState", "0A000");
-    }
-
-    @Test
     void aTransactionThatNoAgentCouldCarryIsRefusedBeforeItCommits() throws SQLException {
         List<String> before = cutOver("ALTER TABLE accounts ADD note text").old.rowsOf(TABLES);
 

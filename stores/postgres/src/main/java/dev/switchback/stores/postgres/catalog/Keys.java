@@ -56,16 +56,6 @@ public record Keys(Names names, Slicing slicing, List<Column> columns) {
         };
     }
 
-    /** The same for a placement value that comes as text, or null. */
-    public String shardOfText(String text) {
-        String type = switch (slicing.type()) {
-            case INTEGER -> "bigint";
-            case UUID -> "uuid";
-            case TEXT, OPAQUE -> "text";
-        };
-        return slicing.shards() == 1 ? "0" : shardOf(slicing, text + "::" + type);
-    }
-
     /** The bucket of a placement value, as {@link Slicing#sliceOf} has it. */
     public static String bucketOf(Slicing slicing, String value) {
         if (slicing.type() == Slicing.ValueType.OPAQUE) {

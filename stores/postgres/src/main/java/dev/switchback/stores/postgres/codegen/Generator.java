@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres.codegen;
 
 import dev.switchback.stores.postgres.catalog.AgreedTables;
+import dev.switchback.stores.postgres.catalog.DeferredDrops;
 import dev.switchback.stores.postgres.catalog.DumpAndPublicationRights;
 import dev.switchback.stores.postgres.catalog.GuardedLocks;
 import dev.switchback.stores.postgres.catalog.Keys;
@@ -92,7 +93,7 @@ public record Generator(Blueprint blueprint) {
                 asked::pins,
                 () -> records instanceof GroupCode group ? group.members() : "",
                 asked::facts,
-                () -> template.with("shardOfPlacement", keys.shardOfText("placement"))
+                () -> template.with("dropWrapper", DeferredDrops.ifAllowed(template.render("codegen/fences#drop_wrapper")))
                         .render("codegen/fences#shared"),
                 () -> moving == null ? template.render("codegen/fences#in_one_database") : moving.fences(),
                 () -> new GateCode(blueprint).functions(),

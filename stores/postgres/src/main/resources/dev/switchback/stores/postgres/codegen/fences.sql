@@ -79,58 +79,15 @@ BEGIN
 END $switchback$;
 
 -- The functions that applications' sessions call have a schema that lasts, and that any role may use. gate.sql has the port's.
--- These are for an earlier release's wrapper, which begins each transaction with a call.
 CREATE SCHEMA IF NOT EXISTS ${sql};
 GRANT USAGE ON SCHEMA ${sql} TO PUBLIC;
--- Functions of formats 1 to 3 have it under the name begin. It is renamed, and not dropped, since calls may be under way.
-DO $switchback$ BEGIN
-  IF (SELECT prokind FROM pg_proc WHERE oid = to_regprocedure(${sqlName} || '.begin(text)')) = 'f' THEN
-    ALTER FUNCTION ${sql}.begin RENAME TO begin_transaction;
-  END IF;
-END $switchback$;
-CREATE OR REPLACE FUNCTION ${sql}.begin_transaction(placement text) RETURNS text LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $switchback$
-DECLARE
-  _here boolean;
-BEGIN
-  -- Before any other lock, or the transaction would hold our tables and want the user's, against a step that ends a move.
-  PERFORM pg_advisory_xact_lock_shared(${structureLock}), set_config('switchback.wrapper', 'on', true);
-  -- An assignment, because it needs no executor.
-  _here := ${state}.require_shard((${shardOfPlacement})::integer);
-  IF current_setting('synchronous_standby_names') <> '' THEN
-    -- It may read a commit that the standbys lack. This has its own commit wait for them, though it only reads.
-    IF (CASE WHEN EXISTS (SELECT FROM ${state}.unconfirmed) THEN ${code}.is_unconfirmed(NULL) END) THEN
-      PERFORM pg_logical_emit_message(true, 'switchback', '');
-    END IF;
-  END IF;
-  RETURN ${code}.begin_sql(placement);
-END $switchback$;
--- Clients call it as begin. psql takes a function of that name for the start of a block, and then restores nothing of a plain dump.
--- An aggregate is called in the same way, and runs its step once in a SELECT with no FROM.
-CREATE OR REPLACE FUNCTION ${sql}.begin_step(unused text, placement text) RETURNS text LANGUAGE plpgsql AS $switchback$
-BEGIN
-  RETURN ${sql}.begin_transaction(placement);
-END $switchback$;
-CREATE OR REPLACE AGGREGATE ${sql}.begin(text) (SFUNC = ${sql}.begin_step, STYPE = text);
-GRANT EXECUTE ON FUNCTION ${sql}.begin, ${sql}.begin_step, ${sql}.begin_transaction TO PUBLIC;
+${dropWrapper}
+
+-- name: drop_wrapper
+-- Earlier releases left these for 0.4's DataSource wrapper. Any role could call them, and then pass for it.
+DROP ROUTINE IF EXISTS ${sql}.begin(text), ${sql}.begin_step(text, text), ${sql}.begin_transaction(text);
 
 -- name: in_one_database
--- Only a search index needs settling. The lock keeps a mirror from being attached until the transaction ends.
-CREATE FUNCTION ${code}.begin_sql(_placement text) RETURNS text LANGUAGE plpgsql AS $switchback$
-BEGIN
-  PERFORM pg_advisory_xact_lock_shared(${fenceLock}), set_config(${wrapped}, 'all', true);
-  IF (SELECT generation FROM ${state}.state) IS DISTINCT FROM ${generation} THEN
-    RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: the layouts have just changed', HINT = 'Retry the transaction.';
-  END IF;
-  -- Its disk may be from before a move began, and then nothing on it tells of the other store.
-  IF NOT EXISTS (SELECT FROM ${state}.boot WHERE admitted AND started_at = pg_postmaster_start_time() AND ${state}.is_at_home(token)) THEN
-    RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: the server has restarted, and waits for the controllers to readmit it';
-  END IF;
-  IF to_regproc(${feedName} || '.ticket') IS NOT NULL THEN
-    RETURN ${feed}.ticket()::jsonb || '{"only_for_writers": true}';
-  END IF;
-  RETURN NULL;
-END $switchback$;
-
 CREATE FUNCTION ${code}.verdict_holds_for(_fingerprint text) RETURNS boolean LANGUAGE sql STABLE AS $switchback$
   SELECT EXISTS (SELECT FROM ${state}.mirror WHERE built AND verdict_fingerprint = _fingerprint)
      AND NOT EXISTS (SELECT FROM ${state}.misfits)

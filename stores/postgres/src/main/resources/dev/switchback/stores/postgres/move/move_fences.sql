@@ -364,31 +364,6 @@ BEGIN
   RETURN _open;
 END $switchback$;
 
--- For an earlier release's wrapper, which makes the settings in switchback.kept again after a RESET ALL.
-CREATE FUNCTION ${code}.begin_sql(_placement text) RETURNS text LANGUAGE plpgsql ${pinned} AS $switchback$
-DECLARE
-  _open ${move}.fences[] := ${code}.enter_slices(false, CASE WHEN _placement IS NULL THEN ARRAY(SELECT slice FROM ${move}.fences)
-                                                             ELSE ARRAY(SELECT ${sliceOfK} FROM (SELECT ${placementAsKey}) k) END);
-BEGIN
-  IF (SELECT generation FROM ${state}.state) <> ${generation} THEN
-    RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: the layouts have just changed', HINT = 'Retry the transaction.';
-  END IF;
-  PERFORM set_config(${wrapped}, CASE WHEN _placement IS NULL THEN 'all' ELSE (_open[1]).link::text END, true),
-          set_config('switchback.kept', concat_ws(',', ${wrapped}, ${told}, ${writtenLink}, 'switchback.captured', 'switchback.posts',
-                                        'switchback.wrapper'), true);
-  IF NOT ${isOld} AND EXISTS (SELECT FROM unnest(_open) WHERE NOT alone) THEN
-    RAISE feature_not_supported USING HINT = 'Upgrade the client, and have its pools lead to a router''s SQL port.',
-      MESSAGE = 'switchback: after a move''s cutover, an earlier release''s DataSource wrapper cannot commit';
-  END IF;
-  RETURN (
-    SELECT json_build_object('layout', (SELECT layout FROM ${state}.state), 'mark', 0, 'parts', json_agg(part), 'undoable', false)
-    FROM (SELECT l.link AS shard, array_agg(coalesce(o.epoch, 0) ORDER BY b.bucket) AS epochs
-          FROM (SELECT DISTINCT link FROM unnest(_open) WHERE NOT alone) l
-          CROSS JOIN generate_series(0, ${buckets} - 1) b(bucket) LEFT JOIN unnest(_open) o USING (link, bucket)
-          GROUP BY l.link) part
-    HAVING count(*) > 0);
-END $switchback$;
-
 -- name: hold
 -- Records still land meanwhile. Under an earlier release's functions they would not, so there nothing is held.
 SET LOCAL lock_timeout = ${waitMs};

@@ -102,11 +102,6 @@ BEGIN
     _ignored := ${code}.require_unicode(_keys);
   END IF;
   _ignored := concat(${code}.admit_writer(_open));
-  IF _wrapped NOT IN ('', 'all') THEN
-    IF EXISTS (SELECT FROM unnest(_open) WHERE link::text <> _wrapped AND NOT alone) THEN
-      RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: the transaction began for a placement value of another shard';
-    END IF;
-  END IF;
   IF ${isOld} AND _wrapped <> '' AND ${code}.is_agent() THEN
     -- A routed write's trigger or key has come here, so it is not enough that the records which it names have landed.
     IF current_setting('switchback.captured', true) IS DISTINCT FROM 'on' THEN

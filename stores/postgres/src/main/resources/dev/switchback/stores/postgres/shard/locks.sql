@@ -76,7 +76,7 @@ BEGIN
     PERFORM ${wait};
     EXECUTE ${first};
   END IF;
-  -- The last turn is for the fence lock, which a wrapped transaction takes before any table.
+  -- The last turn is for the fence lock, which a routed write takes before any table.
   FOR _n IN 1 .. cardinality(_tables) + 1 LOOP
     IF _holding THEN
       _left := CASE WHEN _n > cardinality(_tables) THEN _began ELSE _clear END + _safe - clock_timestamp();

@@ -69,14 +69,7 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
     }
 
     public String fences() {
-        Keys keys = blueprint.keys();
-        int column = keys.slicing().column();
-        return blueprint
-                        .template()
-                        .with(
-                                "placementAsKey",
-                                "_placement::" + Keys.typeOf(keys.columns().get(column)) + " AS k" + (column + 1))
-                        .render("move/move_fences#functions")
+        return blueprint.template().render("move/move_fences#functions")
                 + "\n" + new SequenceCode(blueprint, move).functions()
                 + "\n" + blueprint.template().render("move/move_alone#functions")
                 + "\n"

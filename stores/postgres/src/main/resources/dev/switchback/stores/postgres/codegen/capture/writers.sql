@@ -1,4 +1,4 @@
--- Who writes by SQL: a session of the port, an agent, an earlier release's wrapper, or a direct writer, which is any other.
+-- Who writes by SQL: a session of the port, an agent, or a direct writer, which is any other.
 -- Any role can make any setting, so in a move, where it matters, a session's word counts only beside something that no setting gives.
 
 -- name: functions
@@ -10,8 +10,6 @@ RETURN session_user || coalesce(
 CREATE FUNCTION ${code}.claims_port() RETURNS boolean STABLE RETURN current_setting('switchback.port', true) IS NOT DISTINCT FROM 'on';
 
 CREATE FUNCTION ${code}.is_agent() RETURNS boolean STABLE RETURN current_setting('application_name') = 'switchback' AND ${isOurs};
-
-CREATE FUNCTION ${code}.is_wrapper() RETURNS boolean STABLE RETURN current_setting('switchback.wrapper', true) IS NOT DISTINCT FROM 'on';
 
 -- What a session remembers having recorded. A pooler may hand the session to another application.
 CREATE FUNCTION ${code}.writer_today() RETURNS text STABLE
@@ -55,8 +53,7 @@ END $switchback$;
 CREATE FUNCTION ${code}.note_writer() RETURNS boolean RETURN CASE
   WHEN ${code}.claims_port() THEN
     current_setting(${toldOfIndex}, true) = 'on' OR to_regnamespace(${feedName}) IS NULL OR ${code}.tell_port_of_index()
-  ELSE current_setting(${recorded}, true) = ${code}.writer_today() OR ${code}.is_agent() OR ${code}.is_wrapper()
-    OR ${code}.record_direct_writer() END;
+  ELSE current_setting(${recorded}, true) = ${code}.writer_today() OR ${code}.is_agent() OR ${code}.record_direct_writer() END;
 
 -- name: in_a_move
 -- A session that has entered bears a mark: a setting whose name is a secret, and is of no use to another process. That a setting is
@@ -96,7 +93,7 @@ DECLARE
   _link ${move}.fences;
   _met integer[] := '{}';
   _told text := coalesce(current_setting(${told}, true), '');
-  _is_own boolean := coalesce(current_setting(${wrapped}, true), '') <> '' AND (${isOurs} OR ${code}.is_wrapper());
+  _is_own boolean := coalesce(current_setting(${wrapped}, true), '') <> '' AND ${isOurs};
 BEGIN
   FOREACH _link IN ARRAY _open LOOP
     CONTINUE WHEN _link.alone OR _link.link = ANY (_met);
@@ -116,16 +113,12 @@ BEGIN
             json_build_object('shard', _link.link, 'epochs', array_fill(min(epoch), ARRAY[${buckets}])))))
         FROM unnest(_open) WHERE link = _link.link AND NOT alone;
       END IF;
-    ELSIF ${code}.is_agent() OR ${code}.is_wrapper() OR _is_own THEN
+    ELSIF ${code}.is_agent() OR _is_own THEN
       -- Its write of another dataset has come here, and it must wait for await_carried.
       IF NOT _is_own AND _told = '' THEN
         _told := set_config(${told}, 'on', true);
         PERFORM set_config(${reached}, concat_ws(',', nullif(current_setting(${reached}, true), ''), (parse_ident(${sqlName}))[1]), true);
-        PERFORM ${code}.warn_of_reach((parse_ident(${codeName}))[1], pg_current_xact_id()) WHERE ${code}.is_agent();
-      END IF;
-      -- It could not commit after cutover.
-      IF NOT ${code}.is_agent() THEN
-        PERFORM ${code}.list_writer(${code}.writer_name() || ' through the wrapper of an earlier release');
+        PERFORM ${code}.warn_of_reach((parse_ident(${codeName}))[1], pg_current_xact_id());
       END IF;
     ELSIF ${portOnly} THEN
       RAISE SQLSTATE 'SB421' USING
