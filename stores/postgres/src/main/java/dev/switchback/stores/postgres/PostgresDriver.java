@@ -32,6 +32,7 @@ import dev.switchback.stores.api.Watch;
 import dev.switchback.stores.postgres.catalog.DefaultSettings;
 import dev.switchback.stores.postgres.catalog.DeferredDrops;
 import dev.switchback.stores.postgres.catalog.Inspector;
+import dev.switchback.stores.postgres.catalog.Owners;
 import dev.switchback.stores.postgres.catalog.SearchPath;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.catalog.WholeDatabase;
@@ -129,19 +130,23 @@ public final class PostgresDriver implements StoreDriver {
         Inspector inspector = inspector(request.plan().dataset(), target);
         ReplicationCheck replication = new ReplicationCheck(inspector, request);
         Names names = Names.of(request.plan().dataset());
-        inspector.onEveryShard(request.store(), (session, shard) -> {
-            if (Installed.exists(session, names)) {
-                DeferredDrops.requireDrops(session, names);
-                SearchPath.requireSafe(
-                        session, Installed.require(session, names).tables());
-                Orphans.requireNoneKeyless(session, request);
+        List<Owners> owners = inspector.onEveryShard(request.store(), (session, _) -> {
+            if (!Installed.exists(session, names)) {
+                return new Owners(List.of());
             }
-            return shard;
+            DeferredDrops.requireDrops(session, names);
+            List<String> tables = Installed.require(session, names).tables();
+            SearchPath.requireSafe(session, tables);
+            Owners ofShard = Owners.of(session, tables);
+            ofShard.requireNoGain(session, tables);
+            Orphans.requireNoneKeyless(session, request);
+            return ofShard;
         });
         if (target != null) {
             Server.requireSslMode(target);
             inspector.onEveryShard(target, (session, shard) -> {
                 SearchPath.requireSafe(session, List.of());
+                owners.stream().distinct().forEach(each -> each.requireNoGain(session, List.of()));
                 return shard;
             });
             FreshColumns.await(inspector, request.store(), names);

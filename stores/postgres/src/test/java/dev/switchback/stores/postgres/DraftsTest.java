@@ -154,7 +154,7 @@ class DraftsTest {
         try (Rig rig = shop("people")) {
             rig.database.alter("ALTER DEFAULT PRIVILEGES IN SCHEMA public REVOKE ALL ON TABLES FROM application");
             rig.database.alterAsSuperuser("""
-                    GRANT CREATE ON SCHEMA public TO clerk; ALTER TABLE people OWNER TO clerk;
+                    GRANT CREATE ON SCHEMA public TO clerk; ALTER TABLE people OWNER TO clerk; GRANT ALL ON teams, badges, scans, events TO clerk;
                     REVOKE DELETE ON people FROM application; GRANT SELECT ("Bio", name) ON people TO PUBLIC""");
             rig.adopt().migrate(rig.draft("ALTER TABLE people SPLIT (team, \"Bio\") INTO profiles"));
             rig.verify().contract().release();

@@ -4,6 +4,7 @@ import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.doctor.Finding;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.catalog.DumpAndPublicationRights;
+import dev.switchback.stores.postgres.catalog.Owners;
 import dev.switchback.stores.postgres.catalog.SearchPath;
 import dev.switchback.stores.postgres.catalog.Subscriptions;
 import dev.switchback.stores.postgres.catalog.Table;
@@ -68,6 +69,10 @@ public record ShardDoctor(String shard, String url) {
         SearchPath.exposures(session, found)
                 .forEach(each -> findings.add(
                         new Finding(Finding.Level.FAILURE, shard, "search_path", each.message(), each.next())));
+        // These are the tables of all the store's datasets, so none is left out.
+        Owners.of(session, found)
+                .gains(session, List.of())
+                .forEach(each -> findings.add(Finding.warning(shard, "owners_code", each.message(), each.next())));
         Subscriptions.feeding(session, found)
                 .forEach(each -> findings.add(Finding.warning(
                         shard,

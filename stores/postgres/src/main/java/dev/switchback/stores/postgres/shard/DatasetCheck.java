@@ -17,6 +17,7 @@ import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.catalog.LayoutResolver;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Mapping;
+import dev.switchback.stores.postgres.catalog.Owners;
 import dev.switchback.stores.postgres.catalog.SameDatabase;
 import dev.switchback.stores.postgres.catalog.SearchPath;
 import dev.switchback.stores.postgres.catalog.Table;
@@ -92,6 +93,7 @@ public record DatasetCheck(DatasetSpec dataset, StoreSpec store) {
         Mapping mapping =
                 LayoutResolver.plain(session, names, slicing.keyColumns()).resolve(layout, null);
         SearchPath.requireSafe(session, mapping.tableNames());
+        Owners.of(session, mapping.tableNames()).requireNoGain(session, mapping.tableNames());
 
         Refusals refusals = new Refusals();
         if (!layout.holdsAGroup()
