@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Json;
@@ -14,6 +15,7 @@ import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** A role with no right on a dataset holds nobody up, and no setting makes a session the port's or an agent's. The clerk is such a role. */
@@ -41,7 +43,29 @@ class StrangersTest {
     }
 
     @Test
-    void norAnIndexsFeed() throws SQLException {
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void norDoThoseOfANewStoresSlots() throws SQLException {
+        try (MoveRig rig = new MoveRig(NOTES, TABLES).start().fill().cutOver();
+                Connection stranger = rig.next.getFirst().connectClerk()) {
+            run(stranger, "SELECT pg_advisory_lock(${slotLocks}, oid::integer) FROM pg_class WHERE relname ~ '^slot_[1-9]'");
+
+            assertThatCode(() -> rig.wrapped("UPDATE notes SET body = 'a'")).doesNotThrowAnyException();
+        }
+    }
+
+    /** A router of release 0.7 has nothing more to show. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aClientThatSendsAllThatThePortDoesIsStillADirectWriter() throws SQLException {
+        try (MoveRig rig = new MoveRig(NOTES, TABLES).refusingDirectSql().start().fill();
+                PortSession imitator = new PortSession(rig.old, "main")) {
+            assertThatThrownBy(() -> imitator.begin().run("UPDATE notes SET body = 'a'"))
+                    .hasFieldOrPropertyWithValue("SQLState", "SB421");
+        }
+    }
+
+    @Test
+    void anIndexsFunctionsTakeTheGuardedLocks() throws SQLException {
         try (Rig rig = new Rig(NOTES, TABLES).adopt()) {
             Indexed.feed(rig);
 
@@ -157,6 +181,7 @@ class StrangersTest {
         for (DatasetLock lock : DatasetLock.values()) {
             Database.execute(stranger, "SELECT " + function + "(" + lock.key(NAMES) + ")");
         }
+        run(stranger, "SELECT " + function + "(${linkLocks})");
     }
 
     private static void assertLockTimesOut(Database store, String call) throws SQLException {

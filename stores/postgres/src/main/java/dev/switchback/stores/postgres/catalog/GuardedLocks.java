@@ -42,6 +42,11 @@ public record GuardedLocks(Names names) {
                 guardNewFunctions());
     }
 
+    /** The locks of a moving server's links, which are among its functions. */
+    public String ofLinks(List<Integer> links) {
+        return names.template().with("ownLinks", Sql.list(links, String::valueOf)).render(TEMPLATES + "of_links");
+    }
+
     /** The statement that follows the making of any other function. */
     public String guardNewFunctions() {
         return names.template().render(TEMPLATES + "guard_if_there");

@@ -21,12 +21,13 @@ BEGIN
         AND CASE catalog WHEN 'pg_proc'::regclass THEN has_function_privilege(r.oid, id, 'EXECUTE') ELSE ${mayUse} END));
 END $switchback$;
 
--- After a try has failed. Only our role takes these locks exclusively. A prepared transaction shows no role, and so is waited for.
--- Beside a stranger it stays out of the queue, where it could end up behind that one.
-CREATE OR REPLACE FUNCTION ${state}.outwait_users(_class integer, _key integer, _shared boolean, _waits boolean) RETURNS boolean
+-- After a try has failed. _is_whole says that the two numbers are the halves of one key. Only our role takes these locks exclusively.
+-- A prepared transaction shows no role, and so is waited for. Beside a stranger it stays out of the queue, where it could end up behind that one.
+CREATE OR REPLACE FUNCTION ${state}.outwait_users(_class integer, _key integer, _shared boolean, _waits boolean, _is_whole boolean DEFAULT false) RETURNS boolean
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $switchback$
 DECLARE
   _until timestamptz := clock_timestamp() + nullif(current_setting('lock_timeout')::interval, '0');
+  _whole bigint := _class::bigint << 32 | _key;
   _has_user boolean;
   _has_stranger boolean;
 BEGIN
@@ -36,15 +37,17 @@ BEGIN
       SELECT CASE WHEN usesysid IS NULL THEN true WHEN has_schema_privilege(usesysid, ${stateName}::regnamespace, 'CREATE') THEN true
                   ELSE mode = 'ShareLock' AND ${state}.has_rights(usesysid) END AS counts
       FROM pg_locks l LEFT JOIN pg_stat_activity USING (pid)
-      WHERE locktype = 'advisory' AND (classid, objid, objsubid) = (_class::oid, _key::oid, 2) AND pid IS DISTINCT FROM pg_backend_pid()
+      WHERE locktype = 'advisory' AND (classid, objid, objsubid) = (_class::oid, _key::oid, CASE WHEN _is_whole THEN 1 ELSE 2 END) AND pid IS DISTINCT FROM pg_backend_pid()
         AND l.database = (SELECT oid FROM pg_database WHERE datname = current_database()) AND (mode = 'ExclusiveLock' OR NOT _shared)
       GROUP BY usesysid, mode) others;
-    IF NOT _has_user OR (CASE WHEN _shared THEN pg_try_advisory_xact_lock_shared(_class, _key) ELSE pg_try_advisory_xact_lock(_class, _key) END) THEN
+    IF NOT _has_user OR (CASE WHEN _is_whole THEN pg_try_advisory_xact_lock(_whole)
+                              WHEN _shared THEN pg_try_advisory_xact_lock_shared(_class, _key) ELSE pg_try_advisory_xact_lock(_class, _key) END) THEN
       RETURN true;
     ELSIF NOT _waits THEN
       RETURN false;
     ELSIF NOT _has_stranger THEN
-      PERFORM CASE WHEN _shared THEN pg_advisory_xact_lock_shared(_class, _key) ELSE pg_advisory_xact_lock(_class, _key) END;
+      PERFORM CASE WHEN _is_whole THEN pg_advisory_xact_lock(_whole)
+                   WHEN _shared THEN pg_advisory_xact_lock_shared(_class, _key) ELSE pg_advisory_xact_lock(_class, _key) END;
       RETURN true;
     ELSIF clock_timestamp() > _until THEN
       RAISE lock_not_available USING MESSAGE = 'canceling statement due to lock timeout';
@@ -103,6 +106,38 @@ CREATE OR REPLACE FUNCTION ${state}.${function}() RETURNS boolean LANGUAGE plpgs
 BEGIN
   LOCK ${state}.${lock}_lock IN ${mode} MODE NOWAIT;
   RETURN pg_catalog.pg_try_advisory_xact_lock${suffix}(${key}) OR ${state}.outwait_users(${key}, ${isShared}, false);
+EXCEPTION WHEN lock_not_available THEN
+  RETURN false;
+END $switchback$;
+
+-- name: of_links
+-- Whoever changes the mirror's versions holds its link's lock until commit, but for a sealed transaction's landing.
+DO $switchback$
+DECLARE
+  _link integer;
+BEGIN
+  FOREACH _link IN ARRAY ARRAY[${ownLinks}]::integer[] LOOP
+    EXECUTE format('CREATE VIEW %s.link_%s_lock AS SELECT', ${codeName}, _link);
+  END LOOP;
+END $switchback$;
+
+CREATE FUNCTION ${code}.take_link(_link integer, _waits boolean) RETURNS boolean LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _key bigint := ${linkLocks} + _link;
+BEGIN
+  EXECUTE concat('LOCK ', ${codeName}, '.link_', _link, '_lock IN SHARE UPDATE EXCLUSIVE MODE', CASE WHEN NOT _waits THEN ' NOWAIT' END);
+  RETURN pg_try_advisory_xact_lock(_key) OR ${state}.outwait_users((_key >> 32)::integer, (_key & 2147483647)::integer, false, _waits, true);
+END $switchback$;
+
+CREATE FUNCTION ${code}.lock_link(_link integer) RETURNS void LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _ignored boolean := ${code}.take_link(_link, true);
+BEGIN
+END $switchback$;
+
+CREATE FUNCTION ${code}.try_link(_link integer) RETURNS boolean LANGUAGE plpgsql AS $switchback$
+BEGIN
+  RETURN ${code}.take_link(_link, false);
 EXCEPTION WHEN lock_not_available THEN
   RETURN false;
 END $switchback$;

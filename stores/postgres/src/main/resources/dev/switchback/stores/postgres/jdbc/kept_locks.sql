@@ -32,8 +32,9 @@ SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE pid = ? AND wait_event
 -- Gives those for which the call succeeds. A key of a dataset's own here is left out: under our role it would hold up what a stranger cannot.
 SELECT name FROM unnest(?::text[]) name, string_to_array(name, ' ') part,
   LATERAL (SELECT part[2]::oid::integer, part[3]::oid::integer, part[2]::bigint << 32 | part[3]::bigint) key(high, low, whole)
-WHERE CASE CASE WHEN NOT (part[1] = '2' AND EXISTS (
-                  SELECT FROM pg_proc WHERE proname IN (${sharers}) AND strpos(prosrc, format('(%s, %s)', high, low)) > 0 AND pg_has_role(proowner, 'USAGE')))
+WHERE CASE CASE WHEN NOT EXISTS (
+                  SELECT FROM pg_proc WHERE proname IN (${sharers}) AND pg_has_role(proowner, 'USAGE')
+                    AND strpos(prosrc, CASE WHEN part[1] = '2' THEN format('(%s, %s)', high, low) WHEN low >> 24 = x'53'::integer THEN format(', %s)', high) END) > 0)
                 THEN concat(part[1], part[4]) END
         WHEN '1ExclusiveLock' THEN ${function}(whole)
         WHEN '2ExclusiveLock' THEN ${function}(high, low)

@@ -132,7 +132,7 @@ END $switchback$;
 
 -- Held until the commit. Whoever finds them taken comes again.
 CREATE FUNCTION ${code}.lock_reconciling_links() RETURNS boolean LANGUAGE sql AS $switchback$
-  SELECT bool_and(pg_try_advisory_xact_lock(${linkLocks} + link)) IS TRUE FROM ${move}.links WHERE reconciling
+  SELECT bool_and(${code}.try_link(link)) IS TRUE FROM ${move}.links WHERE reconciling
 $switchback$;
 
 CREATE FUNCTION ${code}.prune_held_back() RETURNS void LANGUAGE plpgsql AS $switchback$

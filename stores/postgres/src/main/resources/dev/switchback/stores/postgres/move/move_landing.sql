@@ -24,14 +24,6 @@ BEGIN
   END IF;
 END $switchback$;
 
--- Whoever changes the mirror's versions holds this until commit, but for a sealed transaction's landing.
-CREATE FUNCTION ${code}.lock_link(_link integer) RETURNS void LANGUAGE plpgsql AS $switchback$
-DECLARE
-  _ignored text;
-BEGIN
-  _ignored := pg_advisory_xact_lock(${linkLocks} + _link);
-END $switchback$;
-
 -- Says how many of the versions were higher than the ones here.
 CREATE FUNCTION ${code}.set_versions(_items ${code}.item[]) RETURNS integer LANGUAGE plpgsql AS $switchback$
 DECLARE

@@ -2,6 +2,7 @@ package dev.switchback.stores.postgres.codegen.move;
 
 import dev.switchback.stores.postgres.catalog.DeferredDrops;
 import dev.switchback.stores.postgres.catalog.ExtensionRows;
+import dev.switchback.stores.postgres.catalog.GuardedLocks;
 import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Table;
@@ -69,7 +70,8 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
     }
 
     public String fences() {
-        return blueprint.template().render("move/move_fences#functions")
+        return new GuardedLocks(blueprint.keys().names()).ofLinks(move.ownLinks())
+ + "\n" + blueprint.template().render("move/move_fences#functions")
                 + "\n" + new SequenceCode(blueprint, move).functions()
                 + "\n" + blueprint.template().render("move/move_alone#functions")
                 + "\n"
