@@ -10,10 +10,7 @@ import dev.switchback.protocol.data.Verdict;
 import dev.switchback.protocol.spec.Placement;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.jdbc.OtherMoves;
-import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -52,7 +49,8 @@ class CrossDatasetWriteTest {
 
                 assertThat(deleteOnThePort(move.old, 4))
                         .singleElement()
-                        .satisfies(note -> assertThat(note.get("dataset").asString()).isEqualTo(Fixtures.DATASET));
+                        .satisfies(note ->
+                                assertThat(note.get("dataset").asString()).isEqualTo(Fixtures.DATASET));
                 Rig.served(move.settleRead());
                 assertThat(move.next.getFirst().texts("TABLE leave")).containsExactlyInAnyOrder("2", "5");
 
@@ -155,7 +153,9 @@ class CrossDatasetWriteTest {
     /** Gives what the port is told to settle. */
     private static List<JsonNode> deleteOnThePort(Database store, int id) throws SQLException {
         try (PortSession port = new PortSession(store, "main", "people")) {
-            return port.begin().run("DELETE FROM people WHERE id = " + id + "; COMMIT").notes();
+            return port.begin()
+                    .run("DELETE FROM people WHERE id = " + id + "; COMMIT")
+                    .notes();
         }
     }
 

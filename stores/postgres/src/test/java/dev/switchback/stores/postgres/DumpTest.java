@@ -51,7 +51,8 @@ class DumpTest {
             rig.follow();
 
             assertRestores(rig.database);
-            assertThat(rig.database.texts("SELECT proname FROM pg_proc WHERE proname = 'begin'")).isEmpty();
+            assertThat(rig.database.texts("SELECT proname FROM pg_proc WHERE proname = 'begin'"))
+                    .isEmpty();
         }
     }
 

@@ -50,9 +50,7 @@ import dev.switchback.stores.postgres.model.CodeVersion;
 import dev.switchback.stores.postgres.move.PostgresSide;
 import dev.switchback.stores.postgres.sql.Names;
 import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -814,8 +812,7 @@ final class MoveRig implements AutoCloseable {
 
     private DataReply commitAndSettle(String sql) throws SQLException {
         try (PortSession port = new PortSession(old, store.name(), orders.name())) {
-            List<Epoch> epochs =
-                    List.of(Json.MAPPER.treeToValue(port.enter().at("/links/0/epochs"), Epoch[].class));
+            List<Epoch> epochs = List.of(Json.MAPPER.treeToValue(port.enter().at("/links/0/epochs"), Epoch[].class));
             long transaction = Long.parseLong(port.begin().text("SELECT pg_current_xact_id()"));
             port.run(sql).run("COMMIT");
             return settle(

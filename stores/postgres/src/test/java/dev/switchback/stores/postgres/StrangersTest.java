@@ -21,7 +21,8 @@ import tools.jackson.databind.JsonNode;
 /** A role with no right on a dataset holds nobody up, and no setting makes a session the port's or an agent's. The clerk is such a role. */
 class StrangersTest {
     private static final Names NAMES = Names.of(Fixtures.DATASET);
-    private static final String NOTES = "CREATE TABLE notes (id int PRIMARY KEY, body text); INSERT INTO notes VALUES (1, '')";
+    private static final String NOTES =
+            "CREATE TABLE notes (id int PRIMARY KEY, body text); INSERT INTO notes VALUES (1, '')";
     private static final JsonNode TABLES = Json.MAPPER.readTree("{\"notes\": [\"id\"]}");
     private static final String BODY = "SELECT body FROM notes";
 
@@ -47,7 +48,9 @@ class StrangersTest {
     void norDoThoseOfANewStoresSlots() throws SQLException {
         try (MoveRig rig = new MoveRig(NOTES, TABLES).start().fill().cutOver();
                 Connection stranger = rig.next.getFirst().connectClerk()) {
-            run(stranger, "SELECT pg_advisory_lock(${slotLocks}, oid::integer) FROM pg_class WHERE relname ~ '^slot_[1-9]'");
+            run(
+                    stranger,
+                    "SELECT pg_advisory_lock(${slotLocks}, oid::integer) FROM pg_class WHERE relname ~ '^slot_[1-9]'");
 
             assertThatCode(() -> rig.wrapped("UPDATE notes SET body = 'a'")).doesNotThrowAnyException();
         }
@@ -57,7 +60,8 @@ class StrangersTest {
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
     void aClientThatSendsAllThatThePortDoesIsStillADirectWriter() throws SQLException {
-        try (MoveRig rig = new MoveRig(NOTES, TABLES).refusingDirectSql().start().fill();
+        try (MoveRig rig =
+                        new MoveRig(NOTES, TABLES).refusingDirectSql().start().fill();
                 PortSession imitator = new PortSession(rig.old, "main")) {
             assertThatThrownBy(() -> imitator.begin().run("UPDATE notes SET body = 'a'"))
                     .hasFieldOrPropertyWithValue("SQLState", "SB421");
@@ -69,7 +73,8 @@ class StrangersTest {
         try (Rig rig = new Rig(NOTES, TABLES).adopt()) {
             Indexed.feed(rig);
 
-            assertThat(rig.database.texts("""
+            assertThat(rig.database.texts(
+                            """
                             SELECT proname FROM pg_proc WHERE pronamespace::regnamespace::text ~ '^switchback(fn|ix|sql)_'
                               AND prosrc ~ 'advisory_xact_lock(_shared)?\\((%s|%s)\\)'""".formatted(DatasetLock.STRUCTURE.key(NAMES), DatasetLock.FENCE.key(NAMES))))
                     .isEmpty();
@@ -125,7 +130,8 @@ class StrangersTest {
             rollback.get();
 
             rig.remove();
-            assertThat(rig.next.getFirst().texts("SELECT relname FROM pg_class WHERE relname = 'notes'")).isEmpty();
+            assertThat(rig.next.getFirst().texts("SELECT relname FROM pg_class WHERE relname = 'notes'"))
+                    .isEmpty();
         }
     }
 
@@ -154,7 +160,8 @@ class StrangersTest {
                 .fill()) {
             for (String claim : List.of(
                     "SET LOCAL switchback.port = on",
-                    "SET LOCAL switchback.port = on; SELECT set_config(%s, '<0>', true)".formatted(NAMES.setting("told")),
+                    "SET LOCAL switchback.port = on; SELECT set_config(%s, '<0>', true)"
+                            .formatted(NAMES.setting("told")),
                     "SET LOCAL application_name = switchback",
                     "SET LOCAL switchback.wrapper = on",
                     "SELECT set_config(${wrapped}, 'all', true)")) {
@@ -167,11 +174,14 @@ class StrangersTest {
 
     @Test
     void aSessionThatHasEnteredIsThePortsEvenAfterAReset() throws SQLException {
-        try (MoveRig rig = new MoveRig(NOTES, TABLES).refusingDirectSql().start().fill();
+        try (MoveRig rig =
+                        new MoveRig(NOTES, TABLES).refusingDirectSql().start().fill();
                 PortSession port = new PortSession(rig.old, "main")) {
             port.enter();
 
-            port.run("DISCARD ALL").run("SET switchback.port = on").run("DO 'BEGIN UPDATE notes SET body = 1; COMMIT; END'");
+            port.run("DISCARD ALL")
+                    .run("SET switchback.port = on")
+                    .run("DO 'BEGIN UPDATE notes SET body = 1; COMMIT; END'");
 
             assertThat(port.notes()).hasSize(1);
         }

@@ -114,8 +114,9 @@ class VersionsTest {
                 writer.setAutoCommit(false);
                 Database.execute(writer, write + " WHERE id = 2");
                 CompletableFuture<Rig> readmit = CompletableFuture.supplyAsync(rig::readmit);
-                String waiting = "SELECT pid FROM pg_locks WHERE relation::regclass::text ~ 'fence_lock$' AND NOT granted"
-                        + " AND database = (SELECT oid FROM pg_database WHERE datname = current_database())";
+                String waiting =
+                        "SELECT pid FROM pg_locks WHERE relation::regclass::text ~ 'fence_lock$' AND NOT granted"
+                                + " AND database = (SELECT oid FROM pg_database WHERE datname = current_database())";
                 while (!readmit.isDone() && rig.database.texts(waiting).isEmpty()) {
                     Thread.onSpinWait();
                 }

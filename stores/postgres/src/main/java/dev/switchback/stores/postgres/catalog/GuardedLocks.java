@@ -13,7 +13,9 @@ public record GuardedLocks(Names names) {
 
     private record Way(DatasetLock lock, boolean shared, boolean waits) {
         String advisoryFunction() {
-            return waits ? lock.advisoryFunction(shared) : lock.advisoryFunction(shared).replace("pg_", "pg_try_");
+            return waits
+                    ? lock.advisoryFunction(shared)
+                    : lock.advisoryFunction(shared).replace("pg_", "pg_try_");
         }
 
         String function() {
@@ -44,7 +46,9 @@ public record GuardedLocks(Names names) {
 
     /** The locks of a moving server's links, which are among its functions. */
     public String ofLinks(List<Integer> links) {
-        return names.template().with("ownLinks", Sql.list(links, String::valueOf)).render(TEMPLATES + "of_links");
+        return names.template()
+                .with("ownLinks", Sql.list(links, String::valueOf))
+                .render(TEMPLATES + "of_links");
     }
 
     /** The statement that follows the making of any other function. */

@@ -93,7 +93,8 @@ public record Generator(Blueprint blueprint) {
                 asked::pins,
                 () -> records instanceof GroupCode group ? group.members() : "",
                 asked::facts,
-                () -> template.with("dropWrapper", DeferredDrops.ifAllowed(template.render("codegen/fences#drop_wrapper")))
+                () -> template.with(
+                                "dropWrapper", DeferredDrops.ifAllowed(template.render("codegen/fences#drop_wrapper")))
                         .render("codegen/fences#shared"),
                 () -> moving == null ? template.render("codegen/fences#in_one_database") : moving.fences(),
                 () -> new GateCode(blueprint).functions(),

@@ -153,7 +153,11 @@ final class KeptLocks {
 
     private static List<String> each(Session session, String function, Set<String> locks, Set<String> butFor) {
         Object names = locks.stream().filter(lock -> !butFor.contains(lock)).toArray(String[]::new);
-        return session.texts(SCOPE.with("function", function).with("sharers", DatasetLock.sharers()).render("jdbc/kept_locks#each"), names);
+        return session.texts(
+                SCOPE.with("function", function)
+                        .with("sharers", DatasetLock.sharers())
+                        .render("jdbc/kept_locks#each"),
+                names);
     }
 
     private void letGo() {

@@ -4,7 +4,7 @@
  *
  * <h2>The fence</h2>
  *
- * Every write holds an advisory lock shared from its fence check to its commit, and raising a fence takes it
+ * Every write holds a lock (guarded_locks.sql) shared from its fence check to its commit, and raising a fence takes it
  * exclusively. Above READ COMMITTED the write also locks a fence row, so a transaction with an older snapshot fails
  * with {@code 40001}. A shard that finds a misfit between the controllers' gate and the fence declines the cutover.
  *

@@ -71,7 +71,7 @@ public record MoveCode(Blueprint blueprint, Move move, RecordCode records) {
 
     public String fences() {
         return new GuardedLocks(blueprint.keys().names()).ofLinks(move.ownLinks())
- + "\n" + blueprint.template().render("move/move_fences#functions")
+                + "\n" + blueprint.template().render("move/move_fences#functions")
                 + "\n" + new SequenceCode(blueprint, move).functions()
                 + "\n" + blueprint.template().render("move/move_alone#functions")
                 + "\n"
