@@ -120,6 +120,26 @@ class SetSequencesTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTransactionThatTurnsReadOnlyStillTellsOfItsDraws(boolean cutOver) throws SQLException {
+        try (MoveRig rig = dataset().start().fill()) {
+            String draws = "SELECT nextval('jobs_id_seq') FROM generate_series(1, 5000); SET TRANSACTION READ ONLY";
+            (cutOver ? rig.cutOver() : rig).stopAgent();
+
+            if (cutOver) {
+                Rig.served(rig.wrapped(draws));
+                assertThat(draw(rig.beginDetach(false).startAgent().awaitRoutes().old))
+                        .isGreaterThan(5009);
+            } else {
+                try (PortSession session = new PortSession(rig.old, "main")) {
+                    assertThat(session.begin().run(draws).call("unsettled('{0}')"))
+                            .isEqualTo("t");
+                }
+            }
+        }
+    }
+
     @Test
     void andOneThatAWriterSetsOutlastsTheOldStore() throws SQLException {
         try (MoveRig rig = dataset()) {

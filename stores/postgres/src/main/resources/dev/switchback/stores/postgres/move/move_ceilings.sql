@@ -69,7 +69,7 @@ END $switchback$;
 -- from its cache. Its locks would tell exactly, but to list them holds up every session of the server.
 CREATE FUNCTION ${code}.used_sequences() RETURNS text[] LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $switchback$
 BEGIN
-  IF NOT ${hasSequences} OR current_setting('transaction_read_only')::boolean THEN
+  IF NOT ${hasSequences} THEN
     RETURN '{}';
   END IF;
   RETURN ARRAY(
@@ -80,12 +80,14 @@ BEGIN
 END $switchback$;
 
 -- Whether the grant leaves out a number that this transaction may have drawn or set. A parcel tells of a writer's draws anyway,
--- so only its setval counts. It begins a new round wherever the sequence may have been set.
+-- so only its setval counts. It begins a new round wherever the sequence may have been set. One that has turned read-only since
+-- cannot, so the other store hears of its numbers only where they have risen.
 CREATE FUNCTION ${code}.has_untold(_used text[], _has_written boolean) RETURNS boolean LANGUAGE plpgsql SET lock_timeout = '20ms' AS $switchback$
 DECLARE
   _is_set boolean;
   _is_beyond boolean;
   _has_ended boolean;
+  _is_read_only boolean := current_setting('transaction_read_only');
 BEGIN
   IF NOT EXISTS (SELECT FROM ${move}.fences WHERE authority AND NOT alone) THEN
     RETURN false;
@@ -96,11 +98,11 @@ BEGIN
   FROM ${move}.drawing, unnest(_used) name, array_position(${sequences}, name) n, ${code}.place_of(name::regclass) place;
   -- setval always takes a transaction id, and nextval seldom.
   IF _is_set OR NOT _has_written AND (_is_beyond OR _has_ended AND pg_current_xact_id_if_assigned() IS NOT NULL) THEN
-    RETURN ${code}.next_round() IS NOT NULL;
+    RETURN CASE WHEN _is_read_only THEN true ELSE ${code}.next_round() IS NOT NULL END;
   END IF;
   RETURN _has_ended AND NOT _has_written;
 EXCEPTION WHEN lock_not_available THEN
-  RETURN ${code}.next_round() IS NOT NULL;
+  RETURN CASE WHEN _is_read_only THEN true ELSE ${code}.next_round() IS NOT NULL END;
 END $switchback$;
 
 -- In the old store, where a round of the courier's then tells the new one.
