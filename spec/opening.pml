@@ -2,9 +2,13 @@
  * marks late or never. README.md states the rules. move.pml shows that a readmit gives each store what the other has.
  */
 
-mtype:mutant = { NONE, FORGETS_MARKS, REPORTS_EARLY, TRUSTS_UNCOPIED, LIFTS_DETACH };
+mtype:mutant = { NONE, FORGETS_MARKS, REPORTS_EARLY, TRUSTS_UNCOPIED, LIFTS_DETACH, TRUSTS_SWEPT };
 #ifndef MUTANT
 #define MUTANT NONE
+#endif
+/* A row has either the sweep, or the load and the detach. Together they have 24 million states. */
+#ifndef SWEEPS
+#define SWEEPS 0
 #endif
 #define BROKEN(rule) (MUTANT == rule)
 
@@ -12,8 +16,9 @@ mtype:mutant = { NONE, FORGETS_MARKS, REPORTS_EARLY, TRUSTS_UNCOPIED, LIFTS_DETA
 #define NEW 1
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
 
-/* A disk holds the first `writes` of the mirrored writes. A mark is 4 * readmit + writes. */
-typedef Disk { byte writes; byte mark; bit loaded; bit alone }
+/* A disk holds the first `writes` of the mirrored writes. A mark is 4 * readmit + writes. The first write is a delete. Once its
+ * tombstone is swept, a new store that lacks it learns of it only by a whole copy, and has a gap until then. */
+typedef Disk { byte writes; byte mark; bit loaded; bit alone; bit swept; bit whole; bit gap }
 Disk disk[2], backup[2];
 
 byte readmit = 1;
@@ -36,12 +41,19 @@ bit lost_write, stays_closed;
 #define BOTH_BEHIND (MAX(disk[OLD].mark, disk[NEW].mark) < mark && !BROKEN(FORGETS_MARKS))
 #define BEFORE_THE_COPY (loaded && !copied && !disk[OLD].loaded && !BROKEN(TRUSTS_UNCOPIED))
 #define BEFORE_THE_DETACH (detached && !disk[OLD].alone && !BROKEN(LIFTS_DETACH))
-#define DOUBT (oldRestarted && (BOTH_BEHIND || BEFORE_THE_COPY || BEFORE_THE_DETACH))
+#define BEFORE_THE_SWEEP (!disk[NEW].whole && disk[NEW].swept && !disk[OLD].swept && !BROKEN(TRUSTS_SWEPT))
+#define DOUBT (oldRestarted && (BOTH_BEHIND || BEFORE_THE_COPY || BEFORE_THE_SWEEP || BEFORE_THE_DETACH))
 
-inline copy(to, from) { to.writes = from.writes; to.mark = from.mark; to.loaded = from.loaded; to.alone = from.alone }
+inline copy(to, from) {
+  to.writes = from.writes; to.mark = from.mark; to.loaded = from.loaded; to.alone = from.alone;
+  to.swept = from.swept; to.whole = from.whole; to.gap = from.gap
+}
 
 inline reconcile() {
   readmit++;
+  disk[NEW].gap = disk[NEW].gap || (disk[NEW].writes == 0 && disk[OLD].swept && !disk[NEW].whole);
+  disk[OLD].swept = disk[OLD].swept || disk[NEW].swept;
+  disk[NEW].swept = disk[OLD].swept;
   disk[OLD].writes = MAX(disk[OLD].writes, disk[NEW].writes);
   disk[NEW].writes = disk[OLD].writes;
   disk[OLD].loaded = disk[OLD].loaded || copied;
@@ -62,9 +74,11 @@ end:
   :: d_step { open && !detached -> disk[OLD].mark = 4 * readmit + disk[OLD].writes }
   :: d_step { open && !detached && disk[OLD].mark / 4 == readmit -> disk[NEW].mark = disk[OLD].mark; agentMark = disk[NEW].mark }
   :: d_step { agentMark > mark && agentMark / 4 == readmit -> mark = agentMark; owedWrites = MAX(owedWrites, mark % 4) }
-  :: d_step { open && !copied && !detached -> disk[OLD].loaded = 1; loaded = 1; owedLoad = 1 }
+  :: d_step { !SWEEPS && open && !copied && !detached -> disk[OLD].loaded = 1; loaded = 1; owedLoad = 1 }
   :: d_step { open && !detached && disk[OLD].loaded -> copied = 1 }
-  :: d_step { open && !detached -> detached = 1; disk[OLD].alone = 1 }
+  :: d_step { SWEEPS && open -> disk[NEW].whole = 1; disk[NEW].gap = 0 }
+  :: d_step { SWEEPS && open && disk[NEW].whole && disk[OLD].writes > 0 -> disk[NEW].swept = 1; disk[OLD].swept = 1 }
+  :: d_step { !SWEEPS && open && !detached -> detached = 1; disk[OLD].alone = 1 }
   :: d_step { open && detached -> owedAlone = 1 }
   :: s = 1 - s
   :: d_step { open -> copy(backup[s], disk[s]) }
@@ -75,6 +89,7 @@ end:
   :: d_step {
        !open && !DOUBT ->
        assert(lost_write || !owedAlone || disk[OLD].alone);
+       assert(lost_write || !disk[NEW].gap || disk[OLD].writes > 0);
        reconcile();
        assert(lost_write || (disk[OLD].writes >= owedWrites && (disk[OLD].loaded || !owedLoad)));
        restored = 0

@@ -174,6 +174,16 @@ class DoubtfulDisksTest {
     }
 
     @Test
+    void andOneFromBeforeADeleteThatHasBeenForgotten() {
+        beginCopying();
+        link.oldPredatesSweep = true;
+
+        move.restart(link.old);
+
+        assertClosed("a delete that has been forgotten");
+    }
+
+    @Test
     void theStatementCoversTheWritesThatHaveGivenWayByThen() {
         begin(MoveScenario.cutOver());
         link.faults = List.of(Blocker.of("displaced_writes", "1 record", ""));

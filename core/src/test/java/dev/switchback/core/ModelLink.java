@@ -27,6 +27,7 @@ final class ModelLink {
 
     LinkMark onDisks;
     String oldFingerprint = "";
+    boolean oldPredatesSweep;
     List<Route> routes;
     List<Blocker> cutoverBlockers = List.of();
     List<Blocker> leftBehind = List.of();
@@ -142,7 +143,8 @@ final class ModelLink {
                             oldRestarted ? epoch : null,
                             false,
                             isAdmitted(migration) ? null : onDisks,
-                            verified ? null : oldFingerprint,
+                            oldFingerprint,
+                            oldPredatesSweep,
                             leftBehind));
         }
         Blocker waiting = reaches(migration)

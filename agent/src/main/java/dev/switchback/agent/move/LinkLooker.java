@@ -1,5 +1,6 @@
 package dev.switchback.agent.move;
 
+import dev.switchback.agent.move.recovery.LinkSweep;
 import static dev.switchback.agent.move.stream.Ordered.stage;
 
 import dev.switchback.agent.move.recovery.DetachedStore;
@@ -233,7 +234,8 @@ record LinkLooker(
                         ofOld.valid() ? null : ofOld.highestEpoch(),
                         ofNew.readmit().isAfter(Epoch.NONE) && !ofNew.reconciling(),
                         ofOld.valid() && ofNew.valid() ? null : marks.onDisks(ofOld, ofNew),
-                        progress.copied() ? null : old.fingerprintAlone(),
+                        old.fingerprintAlone(),
+                        !ofOld.valid() && !progress.copied() && LinkSweep.isPastTheOldDisk(ends),
                         ofNew.fences().stream().anyMatch(Standing.Fence::authority)
                                 ? old.environment().leftBehindIn(next.environment())
                                 : List.of()));

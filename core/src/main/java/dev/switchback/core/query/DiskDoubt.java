@@ -20,10 +20,10 @@ public enum DiskDoubt {
     BEFORE_THE_DETACH(
             "the old server is back on a disk from before the detach, and lacks what was written since that was saved"),
 
-    /** A mark vouches for what our triggers have sent, and only the whole copy for the rest. */
+    /** A mark vouches for what our triggers have sent and has not been swept, and only the whole copy for the rest. */
     BEFORE_THE_COPY(
-            "the old server is back on a disk from before the move, or from before a change past our triggers, and"
-                    + " the copy is not whole, so the new store cannot give it all that it lacks"),
+            "the old server is back on a disk from before the move, a change past our triggers or a delete that has been"
+                    + " forgotten, and the copy is not whole, so the new store cannot give it all that it lacks"),
 
     /** An empty store has nothing to show whether the other one lacks the writes since the last mark. */
     NEW_STORE_BLANK(DiskDoubt.RESTARTED),
@@ -73,6 +73,7 @@ public enum DiskDoubt {
         }
         boolean lacksAChange = oldDiskAt != null
                 && (begun.isAfter(oldDiskAt)
+                        || disks.oldPredatesSweep()
                         || (attained.oldFingerprint() != null
                                 && !attained.oldFingerprint().equals(disks.oldFingerprint())));
         return hasMirrored

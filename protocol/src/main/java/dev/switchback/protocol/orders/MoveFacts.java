@@ -20,7 +20,9 @@ import org.jspecify.annotations.Nullable;
  * @param oldDiskAt the highest epoch on the old server's disk, while that server has restarted and no readmit has begun there
  * @param newIsReconciled its new store has ended a readmit, and begun none since
  * @param lastMark the later of the two disks' last marks, while either server has restarted and no readmit has begun there
- * @param oldFingerprint until the copy is whole. It changes with what is done to the old tables past our triggers.
+ * @param oldFingerprint it changes with what is done to the old tables past our triggers
+ * @param oldPredatesSweep beside {@code oldDiskAt}, until the copy is whole: that disk is from before deletes whose tombstones the
+ *     link has collected
  * @param leftBehind once the new store serves: its settings, roles and rights that the old one lacks, or the other way round
  */
 public record MoveFacts(
@@ -33,13 +35,14 @@ public record MoveFacts(
         boolean newIsReconciled,
         @Nullable LinkMark lastMark,
         @Nullable String oldFingerprint,
+        boolean oldPredatesSweep,
         List<Blocker> leftBehind) {
     public MoveFacts {
         leftBehind = Objects.requireNonNullElse(leftBehind, List.of());
     }
 
     public MoveFacts(boolean alone, boolean leftovers, List<String> writers, boolean suspended) {
-        this(alone, leftovers, writers, suspended, false, null, false, null, null, List.of());
+        this(alone, leftovers, writers, suspended, false, null, false, null, null, false, List.of());
     }
 
     public MoveFacts(boolean alone, boolean leftovers, List<String> writers) {
@@ -48,6 +51,6 @@ public record MoveFacts(
 
     public MoveFacts withNewStoreBlank() {
         return new MoveFacts(
-                alone, leftovers, writers, suspended, true, oldDiskAt, false, lastMark, oldFingerprint, leftBehind);
+                alone, leftovers, writers, suspended, true, oldDiskAt, false, lastMark, oldFingerprint, oldPredatesSweep, leftBehind);
     }
 }

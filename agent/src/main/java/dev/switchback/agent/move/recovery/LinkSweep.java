@@ -94,6 +94,12 @@ public final class LinkSweep {
         }
     }
 
+    /** Whether the new store has been told that deletes were forgotten, and the old store's disk may lack some of them. */
+    public static boolean isPastTheOldDisk(StorePair ends) {
+        Epoch reached = ends.old().side().journal().past().last();
+        return Suspects.isPast(Suspects.horizonAt(ends.next(), Epoch.NONE), Suspects.horizonAt(ends.old(), reached));
+    }
+
     /** Puts every later write above the horizon, and settles every earlier one. */
     private boolean advanceHorizons() {
         Standing ofOld = mirrored(ends.old()).orElse(null);

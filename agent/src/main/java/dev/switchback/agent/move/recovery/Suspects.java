@@ -129,7 +129,7 @@ final class Suspects {
                 .anyMatch(bucket -> horizon.get(bucket).compareTo(other.get(bucket)) > 0);
     }
 
-    private List<Version> horizonAt(End end, Epoch reached) {
+    static List<Version> horizonAt(End end, Epoch reached) {
         Tombstones.Horizon horizon = end.side().tombstones().horizon();
         return IntStream.range(0, Slicing.BUCKETS)
                 .mapToObj(bucket -> horizon.of(bucket, reached))

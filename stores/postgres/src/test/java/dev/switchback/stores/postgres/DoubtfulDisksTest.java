@@ -64,6 +64,29 @@ class DoubtfulDisksTest {
         assertThat(restored(before).oldFingerprint()).isNotEqualTo(loaded);
     }
 
+    @Test
+    void aLoadIsReportedWhileTheCopyIsWholeTooSinceThatMayBeLost() throws SQLException {
+        String unloaded = rig.start().fill().report().facts().move().oldFingerprint();
+
+        rig.old.alter(WayBackTest.load("jobs", "tries = 7"));
+
+        assertThat(unloaded).isNotNull();
+        assertThat(rig.awaitFault("verdict_void").report().facts().move().oldFingerprint())
+                .isNotEqualTo(unloaded);
+    }
+
+    @Test
+    void aCopyThatHasBegunAgainTellsOfADiskFromBeforeASweptDelete() throws SQLException {
+        Database.Backup empty = rig.backUp(rig.start().next.getFirst());
+        Database.Backup before = rig.backUp(rig.fill().old);
+        Rig.served(rig.send(Kind.DELETE, "2", null));
+        rig.sweep().pause().restore(empty);
+        Database.Backup after = rig.backUp(rig.old);
+
+        assertThat(restored(after).oldPredatesSweep()).isFalse();
+        assertThat(restored(before).oldPredatesSweep()).isTrue();
+    }
+
     private MoveFacts restored(Database.Backup backup) throws SQLException {
         String run = rig.report().facts().boot();
         backup.restore();
