@@ -19,3 +19,7 @@ The upgrade and the removal now ask the same question: it is serving, or has tha
 
 **Evidence.** With the upgrade of the functions switched off, `TakeoverIT` failed as it had in the whole run, and passed with the fix; one run each.
 `EarlierMoveTest` has the three endings on a store that is made to look like 0.5's. All three failed without the fix.
+
+**What that left.** The note is made by today's agents. A store that 0.7's had closed, or that was rolled back under 0.5, had none, and its load was still dropped.
+So the removal also keeps every row of such a move if it was ever verified, as a cutover requires. One that was verified and never cut over now leaves a copy behind too.
+`EarlierMoveTest.aStoreThatAnEarlierReleaseClosedKeepsItsRowsIfItMayHaveServed` shows it.

@@ -36,6 +36,20 @@ class EarlierMoveTest {
         }
     }
 
+    @Test
+    void aStoreThatAnEarlierReleaseClosedKeepsItsRowsIfItMayHaveServed() throws SQLException {
+        try (MoveRig rig = new MoveRig(JOBS, Json.MAPPER.readTree("{\"jobs\": [\"id\"]}"))) {
+            Database next = rig.designingWithout("demands").start().fill().next.getFirst();
+            rig.stopAgent();
+            next.alter(AS_LEFT_BY_THAT_RELEASE);
+            next.alter("UPDATE switchbackmv_" + Fixtures.DATASET + ".fences SET authority = false");
+
+            rig.beginDetach(false).startAgent().remove();
+
+            assertThat(OnlyCopyTest.kept(next, "fields ->> 'tries'")).containsExactly("public.jobs 7", "public.jobs 7");
+        }
+    }
+
     enum Ending {
         DRAINED,
         READMITTED_FIRST,

@@ -103,6 +103,7 @@ public record DropTarget(String table, @Nullable String column) {
                                 session, doomed.stream().map(DropTarget::table).toList())
                         .stream()
                         .findFirst()
+                        .or(() -> new TakenAlong(wholeTables(doomed)).inTheWay(session))
                 : Optional.of(Blocker.of(
                         "dependents",
                         "contract would drop what these depend on: " + String.join("; ", objects),
@@ -120,7 +121,7 @@ public record DropTarget(String table, @Nullable String column) {
         Map<String, List<SharedSequence>> bySequence =
                 shared.stream().collect(Collectors.groupingBy(SharedSequence::sequence));
         return requireNoReplication(doomed) + "\n" + Sql.lines(bySequence.values(), DropTarget::handOver) + "\n"
-                + dropStatements(doomed);
+                + dropOnly(doomed);
     }
 
     /** Dropping a foreign key locks the table that it refers to, and waits too briefly for autovacuum to give way. */
@@ -134,7 +135,7 @@ public record DropTarget(String table, @Nullable String column) {
 
     /** For a whole database. Whatever depends on its tables has moved with them. */
     public static String dropWithDependents(List<String> tables) {
-        return requireNoReplication(tables(tables)) + "\nDROP TABLE " + String.join(", ", tables) + " CASCADE;";
+        return requireNoReplication(tables(tables)) + "\n" + new TakenAlong(tables).requireNothingByCascade() + "DROP TABLE " + String.join(", ", tables) + " CASCADE;";
     }
 
     /** The server would take a table out of its publications and subscriptions without a word. */
@@ -151,6 +152,12 @@ public record DropTarget(String table, @Nullable String column) {
                 .filter(each -> each.column() == null)
                 .map(DropTarget::table)
                 .toList();
+    }
+
+    /** They fail rather than take other rows along. */
+    public static String dropOnly(List<DropTarget> doomed) {
+        List<String> tables = wholeTables(doomed);
+        return (tables.isEmpty() ? "" : new TakenAlong(tables).requireNothing()) + dropStatements(doomed);
     }
 
     public static String dropStatements(List<DropTarget> doomed) {

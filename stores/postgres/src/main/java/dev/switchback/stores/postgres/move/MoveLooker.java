@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres.move;
 
+import dev.switchback.stores.postgres.catalog.TakenAlong;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.orders.MigrationOrders;
@@ -73,7 +74,8 @@ record MoveLooker(DatasetShard datasetShard, Move move, Layout old, MigrationOrd
             @Nullable String stamp,
             List<String> disabledTriggers,
             @Nullable String lastChange,
-            boolean subscribes) {}
+            boolean subscribes,
+            boolean hasHalfDetached) {}
 
     private record SeenLink(
             Standing standing,
@@ -326,6 +328,11 @@ record MoveLooker(DatasetShard datasetShard, Move move, Layout old, MigrationOrd
     private List<Blocker> obstacles(Session session, Seen seen) {
         List<Blocker> all = new ArrayList<>();
         Keyless.fault(session, datasetShard.names()).ifPresent(all::add);
+        if (seen.hasHalfDetached()) {
+            new TakenAlong(Installed.require(session, datasetShard.names()).tables())
+                    .inTheWay(session)
+                    .ifPresent(all::add);
+        }
         if (move.transplant().takesWholeDatabase()) {
             new PostgresMaterializedViews(datasetShard, move.isOld())
                     .fault(session)

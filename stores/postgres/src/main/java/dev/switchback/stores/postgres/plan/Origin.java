@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres.plan;
 
+import dev.switchback.stores.postgres.catalog.TakenAlong;
 import dev.switchback.protocol.orders.Inspection;
 import dev.switchback.protocol.spec.Layout;
 import dev.switchback.protocol.spec.Slicing;
@@ -96,6 +97,9 @@ record Origin(
                                     + ", and a move would reset it",
                             "enable it alike on every partition, and tell them apart by TG_TABLE_NAME"));
         }
+        new TakenAlong(old.tableNames())
+                .inTheWay(session)
+                .ifPresent(found -> refusals.add(found.code(), found.message(), found.next()));
         if (ofAGroup) {
             Group.refuseUnreadableKeys(session, real, old, refusals);
         }

@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres.plan;
 
+import dev.switchback.stores.postgres.catalog.TakenAlong;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.LayoutId;
@@ -96,6 +97,8 @@ public record Rehearsal(
         List<DropTarget> dropped = doomed.stream()
                 .filter(each -> !Staging.stagedNames(replacements).containsKey(each.table()))
                 .toList();
+        Refusals.throwIfAny(
+                new TakenAlong(old.tableNames()).inTheWay(session).stream().toList());
         Optional<Blocker> dependents = DropTarget.dependents(session, real, dropped);
 
         List<UniqueRule> rules = UniqueRule.of(session, request.layout());

@@ -242,9 +242,7 @@ public final class Installer {
         if (!found.layout().equals(dataset.layout().id())) {
             throw restoredFromBefore(found, dataset.layout());
         }
-        if (!moving.isOld()) {
-            MoveEnding.requireWholeCopy(datasetShard);
-        }
+        MoveEnding.takeOver(datasetShard, moving);
         fences.raise(found, "");
         Installed installed = datasetShard.installed().orElseThrow();
         if (installed.generation() == found.generation()) {

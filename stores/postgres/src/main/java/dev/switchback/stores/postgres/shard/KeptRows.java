@@ -2,6 +2,8 @@ package dev.switchback.stores.postgres.shard;
 
 import dev.switchback.stores.postgres.catalog.CatalogChange;
 import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.catalog.TakenAlong;
+import dev.switchback.stores.postgres.codegen.move.EndingCode;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Sql;
@@ -42,7 +44,8 @@ public record KeptRows(Names names, Installed installed) {
                 ? ""
                 : save(
                         template(others).with("lockMode", "'SHARE'").with("made", Sql.textArray(made)),
-                        "of_other_tables");
+                        "of_other_tables")
+                        + save(template(others), "of_half_detached");
     }
 
     /** Nothing tells which rows a load has written, so all of these tables' are kept. */
@@ -56,16 +59,15 @@ public record KeptRows(Names names, Installed installed) {
     }
 
     private String ofLayout(SqlTemplate ofTables, boolean outboxCounts) {
-        return save(ofTables.with("moving", installed.moving()).with("outboxCounts", outboxCounts), "of_layout");
+        return save(ofTables.with("moving", installed.moving()).with("outboxCounts", outboxCounts), "of_layout")
+                + save(ofTables, "of_half_detached");
     }
 
     private SqlTemplate template(List<String> tables) {
-        String kept = Sql.identifier("switchbackkept_" + names.dataset());
-        SqlTemplate template = names.template()
-                .with("kept", kept)
+        SqlTemplate template = EndingCode.withKeptRows(names)
+                .with("halfDetached", new TakenAlong(tables).halfDetached())
                 .with("columnsCount", true)
                 .with("neverNull", Table.NEVER_NULL)
-                .with("keptName", Sql.literal(kept))
                 .with("lockMode", "'SHARE UPDATE EXCLUSIVE'")
                 .with("installed", Sql.textArray(installed.tables()))
                 .with("tables", Sql.textArray(tables));

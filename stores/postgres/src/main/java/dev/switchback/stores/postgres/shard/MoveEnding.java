@@ -9,6 +9,7 @@ import dev.switchback.stores.postgres.codegen.CodeSwap;
 import dev.switchback.stores.postgres.codegen.SpentCode;
 import dev.switchback.stores.postgres.codegen.blueprint.Blueprint;
 import dev.switchback.stores.postgres.codegen.drift.Facts;
+import dev.switchback.stores.postgres.codegen.move.EndingCode;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.FactKey;
 import dev.switchback.stores.postgres.model.Installed;
@@ -32,17 +33,37 @@ public final class MoveEnding {
 
     private MoveEnding() {}
 
-    /** The old store is gone by now, so nothing else can tell that a new store's disk is from before the end of its copy. */
-    static void requireWholeCopy(DatasetShard datasetShard) {
-        try (Session session = datasetShard.server().brief()) {
-            if (!session.isTrue(datasetShard.names().template().render("move/move_fences#is_whole"))) {
-                throw new StoreException(
-                        StoreException.Kind.FAILED,
-                        "old_disk",
-                        "the shard no longer holds every record, so it was restored from before the end of its copy",
-                        null);
+    /** Before it opens. The other store is gone by now, so only the disk can tell what it lacks. */
+    static void takeOver(DatasetShard datasetShard, Moving moving) {
+        EndingCode ending = new EndingCode(datasetShard.names());
+        try (Session session = datasetShard.server().background()) {
+            if (session.isTrue("SELECT " + ending.mayBeTorn())) {
+                throw oldDisk("the shard was restored from the middle of a readmit or a catch-up, so it may hold a part"
+                        + " of a transaction; restore an earlier or a later disk");
             }
+            // Ahead of the rest, since one statement has no time for a large one.
+            storeDeposits(session, datasetShard.names());
+            if (!moving.isOld()
+                    && !session.isTrue(datasetShard.names().template().render("move/move_fences#is_whole"))) {
+                throw oldDisk(
+                        "the shard no longer holds every record, so it was restored from before the end of its copy");
+            }
+            session.begin("").commit(ending.takeOver());
         }
+    }
+
+    /** Lands what is left of each large transaction, a part at a time. */
+    public static void storeDeposits(Session session, Names names) {
+        String function = names.code() + ".store_before_amending";
+        // An earlier release's functions take no deposits.
+        boolean more = session.isTrue("SELECT to_regproc(?) IS NOT NULL", function);
+        while (more) {
+            more = session.isTrue("SELECT " + function + "()");
+        }
+    }
+
+    private static StoreException oldDisk(String message) {
+        return new StoreException(StoreException.Kind.FAILED, "old_disk", message, null);
     }
 
     /** Makes it an ordinary shard of that layout, unless its state has changed since it was read. */
@@ -57,6 +78,7 @@ public final class MoveEnding {
         // Dropping the move's triggers waits for readers too.
         datasetShard.stepFrom(
                 installed, transplant.withSequences(installed.tables()), DatasetShard.LockMode.EVERYONE, session -> {
+                    session.execute(new EndingCode(datasetShard.names()).keepAddedValues());
                     String ending = of(session, datasetShard.names(), installed.tables(), restore);
                     Blueprint blueprint = datasetShard.blueprint(session, installed, layout, List.of());
                     code.prepare(session, blueprint);

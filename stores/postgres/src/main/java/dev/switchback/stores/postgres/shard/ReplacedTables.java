@@ -48,7 +48,7 @@ record ReplacedTables(List<String> sequences, String drop) {
         return new ReplacedTables(
                 narrow.stream().map(Narrow::name).toList(),
                 Sql.script(List.of(
-                        DropTarget.dropStatements(waiting(expansion)),
+                        DropTarget.dropOnly(waiting(expansion)),
                         "DROP FUNCTION IF EXISTS " + Conversions.function(staging.schema()) + ";",
                         staging.clear(),
                         "DROP SCHEMA " + staging.schema() + ";",

@@ -31,7 +31,7 @@ ${lateSettings}
 END $switchback$;
 
 -- For a copy that no agent will see, such as a staging database. It runs with its caller's rights.
-CREATE FUNCTION ${code}.free_this_copy() RETURNS void
+CREATE FUNCTION ${code}.free_this_copy(even_if_torn boolean DEFAULT false) RETURNS void
 LANGUAGE plpgsql SET client_min_messages = warning AS $switchback$
 DECLARE
   _statement text;
@@ -40,16 +40,17 @@ BEGIN
     RAISE object_not_in_prerequisite_state USING MESSAGE = 'switchback: this database takes part in a move',
       HINT = 'To end the move, run switchback rollback --all.';
   END IF;
-  -- The sequences of a store that does not serve rest far ahead.
-  IF ${hasSequences} AND NOT ${code}.draws() THEN
-    PERFORM ${code}.draw_from_note('{}');
+  IF NOT even_if_torn AND ${mayBeTorn} THEN
+    RAISE object_not_in_prerequisite_state USING
+      MESSAGE = 'switchback: this copy is from the middle of a readmit or a catch-up, so it may hold a part of a transaction',
+      HINT = 'Use another dump, or call free_this_copy(even_if_torn => true).';
   END IF;
-  FOREACH _statement IN ARRAY
-    (SELECT CASE WHEN is_old THEN structures::json ->> 'unguard_old' ELSE format('SELECT %s.give_last_rules()', ${codeName}) END FROM ${move}.move)
+  FOREACH _statement IN ARRAY ARRAY[${takeOver}, ${keepAdded}, 'SET CONSTRAINTS ALL IMMEDIATE']
+    || (SELECT CASE WHEN is_old THEN structures::json ->> 'unguard_old' ELSE format('SELECT %s.give_last_rules()', ${codeName}) END FROM ${move}.move)
     || ARRAY[${dropIndexes}, ${liftCaps}] || ARRAY(
 ${triggersAtTheEnd}
     ) || (SELECT format('DROP SCHEMA %s CASCADE', string_agg(name, ', ')) FROM (
-            SELECT oid::regnamespace::text FROM pg_namespace WHERE nspname ~ ('^switchback[a-z]*_' || ${dataset} || '$')
+            SELECT oid::regnamespace::text FROM pg_namespace WHERE nspname ~ ('^switchback(?!kept)[a-z]*_' || ${dataset} || '$')
             UNION ${gates}) own(name))
   LOOP
     EXECUTE _statement;

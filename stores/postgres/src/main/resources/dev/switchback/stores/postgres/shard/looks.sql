@@ -49,7 +49,8 @@ SELECT (SELECT token FROM ${state}.boot) AS boot, (SELECT to_json(m)::text FROM 
 (SELECT coalesce(last_change, '') FROM ${code}.reading WHERE fingerprint = look.fingerprint)
 
 -- name: with_obstacles
-SELECT look.*, ${lastChange} AS last_change, EXISTS (SELECT FROM pg_subscription_rel) AS subscribes
+SELECT look.*, ${lastChange} AS last_change, EXISTS (SELECT FROM pg_subscription_rel) AS subscribes,
+       EXISTS (SELECT FROM pg_inherits WHERE inhdetachpending) AS has_half_detached
 FROM (
 ${look}
 OFFSET 0) look

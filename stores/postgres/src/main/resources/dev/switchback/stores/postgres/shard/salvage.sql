@@ -13,7 +13,6 @@ DECLARE
   _question record;
   _rows text;
   _found boolean;
-  _reader regrole;
 BEGIN
   FOR _question IN SELECT to_regclass(name) AS source FROM unnest(${tables}) name WHERE to_regclass(name) IS NOT NULL LOOP
     EXECUTE format('LOCK TABLE %s IN %s MODE', _question.source, ${lockMode});
@@ -37,31 +36,38 @@ BEGIN
        FROM pg_attribute WHERE attrelid = _question.source AND attnum > 0 AND NOT attisdropped), _question.source, _question.condition);
     EXECUTE format('SELECT EXISTS (%s)', _rows) INTO _found;
     CONTINUE WHEN NOT _found;
-    IF to_regclass(${keptName} || '.rows') IS NULL THEN
-      CREATE SCHEMA IF NOT EXISTS ${kept};
-      CREATE TABLE ${kept}.rows (
-        id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
-        at timestamptz NOT NULL DEFAULT now(),
-        source text NOT NULL,
-        reason text NOT NULL,
-        fields jsonb NOT NULL);
-      -- It is for the eyes that may read repairs, and for no others, whatever the default privileges say.
-      FOR _reader IN SELECT DISTINCT grantee FROM pg_namespace, aclexplode(nspacl) WHERE oid = to_regnamespace(${keptName}) AND grantee <> nspowner LOOP
-        EXECUTE format('REVOKE ALL ON SCHEMA %s FROM %s', ${keptName}, CASE _reader::oid WHEN 0 THEN 'PUBLIC' ELSE _reader::text END);
-      END LOOP;
-      FOR _reader IN SELECT DISTINCT grantee FROM pg_class, aclexplode(relacl) WHERE oid = to_regclass(${stateName} || '.repairs') AND grantee NOT IN (0, relowner)
-                       AND privilege_type = 'SELECT' AND has_schema_privilege(grantee, relnamespace, 'USAGE') LOOP
-        EXECUTE format('GRANT USAGE ON SCHEMA %s TO %s; GRANT SELECT ON %1$s.rows, %1$s.rows_id_seq TO %2$s', ${keptName}, _reader);
-      END LOOP;
-      IF (SELECT relrowsecurity FROM pg_class WHERE oid = to_regclass(${stateName} || '.repairs')) THEN
-        ALTER TABLE ${kept}.rows ENABLE ROW LEVEL SECURITY;
-      END IF;
-    END IF;
+${makeKept}
     EXECUTE format('INSERT INTO %s.rows (source, reason, fields) SELECT $1, $2, * FROM (%s) found', ${keptName}, _rows)
     USING (pg_identify_object('pg_class'::regclass, _question.source, 0)).identity, _question.reason;
   END LOOP;
   PERFORM set_config('search_path', _own_path, true);
 END $switchback$;
+
+-- name: make_table
+DECLARE
+  _reader regrole;
+BEGIN
+  IF to_regclass(${keptName} || '.rows') IS NULL THEN
+    CREATE SCHEMA IF NOT EXISTS ${kept};
+    CREATE TABLE ${kept}.rows (
+      id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
+      at timestamptz NOT NULL DEFAULT now(),
+      source text NOT NULL,
+      reason text NOT NULL,
+      fields jsonb NOT NULL);
+    -- It is for the eyes that may read repairs, and for no others, whatever the default privileges say.
+    FOR _reader IN SELECT DISTINCT grantee FROM pg_namespace, aclexplode(nspacl) WHERE oid = to_regnamespace(${keptName}) AND grantee <> nspowner LOOP
+      EXECUTE format('REVOKE ALL ON SCHEMA %s FROM %s', ${keptName}, CASE _reader::oid WHEN 0 THEN 'PUBLIC' ELSE _reader::text END);
+    END LOOP;
+    FOR _reader IN SELECT DISTINCT grantee FROM pg_class, aclexplode(relacl) WHERE oid = to_regclass(${stateName} || '.repairs') AND grantee NOT IN (0, relowner)
+                     AND privilege_type = 'SELECT' AND has_schema_privilege(grantee, relnamespace, 'USAGE') LOOP
+      EXECUTE format('GRANT USAGE ON SCHEMA %s TO %s; GRANT SELECT ON %1$s.rows, %1$s.rows_id_seq TO %2$s', ${keptName}, _reader);
+    END LOOP;
+    IF (SELECT relrowsecurity FROM pg_class WHERE oid = to_regclass(${stateName} || '.repairs')) THEN
+      ALTER TABLE ${kept}.rows ENABLE ROW LEVEL SECURITY;
+    END IF;
+  END IF;
+END;
 
 -- name: going
 -- The layout's tables that go. The functions have a type for the columns that storing a record writes in each.
@@ -93,6 +99,9 @@ FROM (${going}) g, LATERAL (
   SELECT format('(SELECT k.* FROM %s u, unnest(%s.keys_of(u.parts)) k)', notes, _code), 'it was written on a restored disk'
   FROM to_regclass(${stateName} || '.unfenced') notes WHERE notes IS NOT NULL AND ${moving}) list(keys, reason)
 WHERE list.keys IS NOT NULL AND CASE WHEN _row_keys IS NULL THEN key <> '{}' ELSE row_key IS NOT NULL END
+
+-- name: of_half_detached
+SELECT partition, 'its partition was half detached', 'true' FROM (${halfDetached}) h
 
 -- name: of_other_tables
 -- Those that the plan made beside its layout. The rows that it put there itself are of the transaction that made the table's type.

@@ -25,7 +25,11 @@ final class StagingCopyCode {
     private StagingCopyCode() {}
 
     static String functions(SqlTemplate template, Names names, Move move) {
-        return template.with("triggersAtTheEnd", template.render("shard/changes#at_the_end"))
+        EndingCode ending = new EndingCode(names);
+        return template.with("mayBeTorn", ending.mayBeTorn())
+                .with("takeOver", Sql.literal(ending.takeOver()))
+                .with("keepAdded", Sql.literal(ending.keepAddedValues()))
+                .with("triggersAtTheEnd", template.render("shard/changes#at_the_end"))
                 .with("lateSettings", template.render("shard/changes#late_settings"))
                 .with(
                         "ifItStillFits",

@@ -145,12 +145,21 @@ public record PostgresLeftovers(DatasetShard datasetShard, Predicate<Moving> isM
         List<CatalogChange.Added> made = startsAgain ? moving.objects() : inUse.withInherited(moving.objects());
         List<CatalogChange.Added> unused = inUse.unused(made);
         return salvage.ofTablesAndOutbox(installed.tables())
-                + salvage.ofLoaded(PostgresLoads.onlyHere(session, datasetShard.names()))
+                + salvage.ofLoaded(mayHoldALoad(session, installed, moving))
                 + salvage.ofOtherTables(made)
                 + inUse.bequeath(
                         made.stream().filter(each -> !unused.contains(each)).toList())
                 + DeferredDrops.dropSchemasOf(datasetShard.names())
                 + Expansion.remove(unused);
+    }
+
+    /** Up to 0.5 a new store kept no marks of loads, and any release since may have closed it without noting that it had served. */
+    private List<String> mayHoldALoad(Session session, Installed installed, Moving moving) {
+        Names names = datasetShard.names();
+        return moving.transplant().isOfAnEarlierRelease()
+                        && session.isTrue(names.template().render("move/move_ending#may_have_served"))
+                ? installed.tables()
+                : PostgresLoads.onlyHere(session, names);
     }
 
     private String requireNothingNew() {

@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres.move.schema;
 
+import dev.switchback.stores.postgres.catalog.TakenAlong;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.postgres.catalog.DumpAndPublicationRights;
@@ -49,6 +50,7 @@ public record WithdrawnTables(DatasetShard datasetShard) {
                         "contract cannot rename the old tables in schema " + row.getString(1),
                         "run: " + row.getString(2))));
         if (!move.transplant().keepsOldDatabase()) {
+            new TakenAlong(tables).inTheWay(session).ifPresent(obstacles::add);
             if (session.isTrue(template().render(QUERIES + "have_changed"))) {
                 obstacles.add(Blocker.of(
                         "schema_changed",
