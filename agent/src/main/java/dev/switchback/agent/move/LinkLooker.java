@@ -1,10 +1,10 @@
 package dev.switchback.agent.move;
 
-import dev.switchback.agent.move.recovery.LinkSweep;
 import static dev.switchback.agent.move.stream.Ordered.stage;
 
 import dev.switchback.agent.move.recovery.DetachedStore;
 import dev.switchback.agent.move.recovery.EndedLink;
+import dev.switchback.agent.move.recovery.LinkSweep;
 import dev.switchback.agent.move.recovery.LinkVitals;
 import dev.switchback.agent.move.schema.UncarriedRows;
 import dev.switchback.agent.move.stream.LinkMarks;

@@ -6,10 +6,10 @@ import dev.switchback.agent.move.recovery.LinkSweep;
 import dev.switchback.agent.move.recovery.Reconciler;
 import dev.switchback.agent.move.schema.UncarriedRows;
 import dev.switchback.agent.move.schema.ViewRefreshes;
+import dev.switchback.agent.move.stream.Belongings;
 import dev.switchback.agent.move.stream.Changeover;
 import dev.switchback.agent.move.stream.End;
 import dev.switchback.agent.move.stream.LinkMarks;
-import dev.switchback.agent.move.stream.LinkSequences;
 import dev.switchback.agent.move.stream.Ordered;
 import dev.switchback.agent.move.stream.StorePair;
 import dev.switchback.protocol.Epoch;
@@ -137,12 +137,13 @@ final class LinkSteps {
             return;
         }
         StageTimes times = new StageTimes();
+        Belongings belongings = new Belongings(from, to);
         if (ofTarget.fences().stream().noneMatch(Standing.Fence::authority)) {
             if (to.equals(next)) {
                 next.fences().giveKeys(attempt);
                 next.fences().finishKeys(attempt);
             }
-            to.side().takeTypeNumbers(Fences.Occasion.HANDOFF);
+            belongings.passAhead(Fences.Occasion.HANDOFF);
             to.side().warmTraffic(SESSIONS_THAT_SERVE * ownLinksAt(to));
         }
         times.ended("warming");
@@ -158,6 +159,7 @@ final class LinkSteps {
                 Changeover.UnderWay _ = ends.changeover().begin()) {
             times.ended("the first drain");
             requireAt(from.fences().close(epochs, attempt), epochs);
+            belongings.passOnceClosed(Collections.max(epochs));
             times.ended("closing");
             // A store that has nothing in flight at any other epoch may be on a restored disk.
             if (!areAt(ends.drain(from), epochs)) {
@@ -169,7 +171,7 @@ final class LinkSteps {
                 // The gate saw an earlier look. Without a verdict the new store declines, and the old one opens again.
                 next.side().requireBasis(old.side().basis());
             }
-            passSequences(from, Collections.max(epochs));
+            belongings.passOnceDrained(Collections.max(epochs));
             times.ended("checks");
             open(held.fences(), epochs, Fences.Occasion.HANDOFF);
             times.ended("opening");
@@ -187,10 +189,6 @@ final class LinkSteps {
                 .filter(link -> shardOf.applyAsInt(link) == shardOf.applyAsInt(ends.link())
                         && Objects.equals(dataset.shards().get(link).agent(), orders.agent()))
                 .count();
-    }
-
-    private void passSequences(End from, Epoch handoff) {
-        LinkSequences.pass(from.side(), ends.other(from).side(), handoff);
     }
 
     private void readmit(Standing before, Standing newBefore, boolean contracting) throws InterruptedException {
@@ -212,6 +210,8 @@ final class LinkSteps {
         if (newBefore.fences().stream().anyMatch(Standing.Fence::authority)) {
             next.side().loads().ifPresent(Loads::noteSeen);
         }
+        // Only until they are closed do the fences tell which store has served.
+        Belongings.ofTheLastToServe(ends, before, newBefore).passAhead(Fences.Occasion.READMIT);
         LockAttempt locks = served ? attempt : attempt.insisting();
         Standing ofNew;
         Standing ofOld;
@@ -273,11 +273,6 @@ final class LinkSteps {
         if (!contracting) {
             old.side().siblings().ifPresent(Siblings::requireAllReconciled);
         }
-        // A readmit may carry out a handoff that never began.
-        boolean newServed = newBefore.fences().stream().anyMatch(Standing.Fence::authority);
-        if (!isEmpty(newServed ? owedTo(old, ofOld) : owedTo(next, ofNew))) {
-            (newServed ? old : next).side().takeTypeNumbers(Fences.Occasion.READMIT);
-        }
         if (!isEmpty(owedTo(next, ofNew))) {
             next.fences().giveKeys(locks);
         }
@@ -287,7 +282,10 @@ final class LinkSteps {
             old.side().shutOutIndexes();
         }
         if (isEmpty(owedTo(next, ofNew)) != isEmpty(owedTo(old, ofOld))) {
-            passSequences(isEmpty(owedTo(next, ofNew)) ? next : old, epoch);
+            // A readmit may carry out a handoff that never began.
+            Belongings belongings = Belongings.of(isEmpty(owedTo(next, ofNew)) ? next : old, ends);
+            belongings.passOnceClosed(epoch);
+            belongings.passOnceDrained(epoch);
         }
         open(next.fences(), owedTo(next, ofNew), contracting ? Fences.Occasion.CONTRACT : Fences.Occasion.READMIT);
         open(old.fences(), owedTo(old, ofOld), Fences.Occasion.READMIT);
@@ -322,7 +320,7 @@ final class LinkSteps {
                         ? epochs.get(bucket)
                         : Epoch.NONE);
         if (!isEmpty(declined)) {
-            passSequences(next, Collections.max(declined));
+            Belongings.of(next, ends).passOnceDrained(Collections.max(declined));
             old.fences().open(declined, occasion, attempt);
         }
     }
@@ -359,10 +357,16 @@ final class LinkSteps {
 
     private void closeAndDrainNew(CompletableFuture<StoreException> heldUp) {
         try {
-            if (next.fences().read().filter(Standing::valid).isPresent()) {
+            Standing ofNew = next.fences().read().filter(Standing::valid).orElse(null);
+            if (ofNew != null) {
+                Belongings belongings = Belongings.of(next, ends);
+                if (ofNew.fences().stream().anyMatch(Standing.Fence::authority)) {
+                    belongings.passAhead(Fences.Occasion.READMIT);
+                }
                 next.fences().close(everySlice(), attempt);
+                belongings.passOnceClosed(orders.epoch());
                 ends.drain(next);
-                passSequences(next, orders.epoch());
+                belongings.passOnceDrained(orders.epoch());
                 refreshes.passOnLastAges(orders.epoch());
             }
         } catch (StoreException | InterruptedException e) {

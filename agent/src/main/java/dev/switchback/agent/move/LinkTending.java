@@ -5,6 +5,7 @@ import static dev.switchback.agent.move.stream.Ordered.stage;
 import dev.switchback.agent.move.LinkDuties.Duty;
 import dev.switchback.agent.move.recovery.LinkSweep;
 import dev.switchback.agent.move.schema.ViewRefreshes;
+import dev.switchback.agent.move.stream.Belongings;
 import dev.switchback.agent.move.stream.ChorePace;
 import dev.switchback.agent.move.stream.LinkMarks;
 import dev.switchback.agent.move.stream.LinkSequences;
@@ -12,6 +13,7 @@ import dev.switchback.agent.move.stream.Lookout;
 import dev.switchback.agent.move.stream.StorePair;
 import dev.switchback.agent.traffic.OutboxDedupe;
 import dev.switchback.agent.worker.MisfitRetry;
+import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.orders.AgentReport;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
@@ -19,12 +21,14 @@ import dev.switchback.protocol.orders.ShardOrders;
 import dev.switchback.stores.api.Fences;
 import dev.switchback.stores.api.Look;
 import dev.switchback.stores.api.Standing;
+import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 
@@ -41,6 +45,7 @@ final class LinkTending {
     private final OutboxDedupe dedupe = new OutboxDedupe();
     private volatile Duration untilNextTurn = ChorePace.USUAL.betweenGlances();
     private volatile boolean sequencesGathered;
+    private final AtomicReference<Epoch> suppliedAt = new AtomicReference<>(Epoch.NONE);
 
     LinkTending(
             StorePair ends,
@@ -96,12 +101,37 @@ final class LinkTending {
                     look.orElseThrow().facts().epoch(),
                     pace);
             sequences.tendIfDue(pace);
+            supplyMirror(look.orElseThrow().facts().epoch());
             refreshes.repeatIfDue();
             misfits.tend(orders, look);
             boolean sweeping = duties.contains(Duty.SWEEP) && !hasTrouble.getAsBoolean() && sweep.turn();
             if (!sweeping) {
                 untilNextTurn = duties.contains(Duty.CARRY) ? post.untilNextTurn() : Lookout.NAP;
             }
+        }
+    }
+
+    /** An amendment may have brought types, and an upgrade the table for their numbers. */
+    void noteRefit() {
+        suppliedAt.set(Epoch.NONE);
+    }
+
+    private void supplyMirror(Epoch epoch) {
+        if (suppliedAt.getAndSet(epoch).equals(epoch)) {
+            return;
+        }
+        try {
+            ends.old()
+                    .fences()
+                    .read()
+                    .ifPresent(ofOld -> ends.next()
+                            .fences()
+                            .read()
+                            .ifPresent(ofNew -> Belongings.ofTheLastToServe(ends, ofOld, ofNew)
+                                    .passAhead(Fences.Occasion.READMIT)));
+        } catch (StoreException e) {
+            suppliedAt.set(Epoch.NONE);
+            throw e;
         }
     }
 

@@ -154,6 +154,7 @@ public final class LinkWork implements ShardOrLink {
         ends.courier()
                 .amendmentPause()
                 .during(() -> ends.both().forEach(end -> end.side().refit(orders, attempt)));
+        tending.noteRefit();
         for (End end : ends.both()) {
             for (int chunk = 0; chunk < Side.CHUNKS_AT_A_TURN; chunk++) {
                 if (!end.side().carryValues(orders)) {

@@ -51,6 +51,16 @@ public record MoveFacts(
 
     public MoveFacts withNewStoreBlank() {
         return new MoveFacts(
-                alone, leftovers, writers, suspended, true, oldDiskAt, false, lastMark, oldFingerprint, oldPredatesSweep, leftBehind);
+                alone,
+                leftovers,
+                writers,
+                suspended,
+                true,
+                oldDiskAt,
+                false,
+                lastMark,
+                oldFingerprint,
+                oldPredatesSweep,
+                leftBehind);
     }
 }

@@ -175,6 +175,9 @@ record MemorySide(MemoryServer server, int shardIndex, int number, boolean isOld
     public void takeTypeNumbers(Fences.Occasion occasion) {}
 
     @Override
+    public void keepLocks(Epoch epoch) {}
+
+    @Override
     public String armTriggers(DatasetOrders orders, LockAttempt attempt) {
         if (!disk().installed) {
             throw MemoryServer.failed("the dataset is not here");

@@ -23,7 +23,7 @@ public final class LinkSequences {
                 }));
     }
 
-    public static void pass(Side from, Side to, Epoch handoff) {
+    static void pass(Side from, Side to, Epoch handoff) {
         from.sequences()
                 .flatMap(giver -> giver.giveUp(handoff))
                 .ifPresent(places -> to.sequences().orElseThrow().takeUp(handoff, places));

@@ -63,6 +63,13 @@
  *
  * <p>A handoff passes a sequence's exact place, and the giver's copy then rests far ahead. A store that opens without
  * that, or has restarted, goes on from the ceiling. spec/sequences.pml is the model.
+ *
+ * <h2>What changes hands</h2>
+ *
+ * {@link Belongings} lists what a handoff, a readmit and a detach pass on besides records: types' numbers, advisory
+ * locks and sequences. What is on the store's own disk, the rest of a deposit and values that were waiting for a
+ * rule, it takes up as it opens. After the move's end no other store is left, so a restored disk and a freed copy run
+ * the store's move_ending.sql.
  */
 @NullMarked
 package dev.switchback.agent.move.stream;

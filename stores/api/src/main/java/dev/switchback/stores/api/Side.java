@@ -96,6 +96,9 @@ public interface Side {
     /** Before it serves in the other store's place: the SQL port is to show each type by the number that it has been shown by there. */
     void takeTypeNumbers(Fences.Occasion occasion);
 
+    /** Before it serves from that epoch on: nobody is to get an advisory lock here while a session has it in the other store. */
+    void keepLocks(Epoch epoch);
+
     /** In the old store: it feeds no search index from now on. */
     void shutOutIndexes();
 

@@ -58,6 +58,29 @@ class CarriedTypeNumbersTest {
     }
 
     @Test
+    void anOldStoreThatIsRestoredFromADumpHasThemAgainBeforeAnyDetach() throws Exception {
+        try (MoveRig rig = new MoveRig(SCHEMA, NOTES).start().fill().cutOver()) {
+            int first = ownNumber(rig.old, "mood");
+            rig.restore(rig.old.dumpFor("")).stopAgent();
+
+            rig.beginDetach(false).startAgent().awaitRoutes();
+
+            assertThat(shownNumber(rig.old, "", "mood")).isEqualTo(first).isNotEqualTo(ownNumber(rig.old, "mood"));
+        }
+    }
+
+    @Test
+    void aNewStoreHasThemBeforeCutoverSinceThatDiskMayServeAfterContract() throws SQLException {
+        try (MoveRig rig = new MoveRig(SCHEMA, NOTES).start().fill()) {
+            Database next = rig.next.getFirst();
+
+            SetSequencesTest.awaitTrue(rig, next, NAMES.template().fill("SELECT true FROM ${state}.type_numbers"));
+
+            assertThat(shownNumber(next, "", "mood")).isEqualTo(ownNumber(rig.old, "mood"));
+        }
+    }
+
+    @Test
     void afterAMergeEachOldShardsClientsKeepTheirOwn() throws SQLException {
         Placement byRemainder = new Placement("id", Placement.Rule.MODULO, List.of());
         try (MoveRig rig = new MoveRig(List.of(SCHEMA, SCHEMA), NOTES, byRemainder)) {

@@ -1,10 +1,10 @@
 package dev.switchback.stores.postgres;
 
-import dev.switchback.protocol.orders.MigrationOrders.RepairSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Json;
+import dev.switchback.protocol.orders.MigrationOrders.RepairSource;
 import dev.switchback.protocol.spec.Plan;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -73,8 +73,7 @@ class TakenAlongTest {
 
             rig.remove();
 
-            assertThat(OnlyCopyTest.kept(next, "fields ->> 'id'"))
-                    .contains("public.events_0 1", "public.events_0 2");
+            assertThat(OnlyCopyTest.kept(next, "fields ->> 'id'")).contains("public.events_0 1", "public.events_0 2");
         }
     }
 

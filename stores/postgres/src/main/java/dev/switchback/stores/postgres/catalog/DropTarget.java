@@ -135,7 +135,8 @@ public record DropTarget(String table, @Nullable String column) {
 
     /** For a whole database. Whatever depends on its tables has moved with them. */
     public static String dropWithDependents(List<String> tables) {
-        return requireNoReplication(tables(tables)) + "\n" + new TakenAlong(tables).requireNothingByCascade() + "DROP TABLE " + String.join(", ", tables) + " CASCADE;";
+        return requireNoReplication(tables(tables)) + "\n" + new TakenAlong(tables).requireNothingByCascade()
+                + "DROP TABLE " + String.join(", ", tables) + " CASCADE;";
     }
 
     /** The server would take a table out of its publications and subscriptions without a word. */

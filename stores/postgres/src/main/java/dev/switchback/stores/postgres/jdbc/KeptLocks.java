@@ -8,9 +8,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -34,9 +36,6 @@ final class KeptLocks {
     private static final Duration LONGEST_STATEMENT = Duration.ofSeconds(20);
     private static final Duration BETWEEN_GLANCES = Duration.ofMillis(1);
 
-    /** As in a failover, a server that stays out of reach has lost its sessions. */
-    private static final int MOST_FAILURES = 20;
-
     private final Supplier<Session> sessions;
     private final Supplier<Session> briefSessions;
     private final SharedCall<Object, Set<String>> looks = new SharedCall<>(Duration.ZERO, Duration.ofSeconds(1));
@@ -48,6 +47,7 @@ final class KeptLocks {
     private Set<String> lastWanted = Set.of();
     private @Nullable Session keeper;
     private long keeperPid;
+    private volatile boolean isClosed;
     private CompletableFuture<?> lingering = CompletableFuture.completedFuture(null);
 
     KeptLocks(Supplier<Session> sessions, Supplier<Session> briefSessions) {
@@ -55,8 +55,13 @@ final class KeptLocks {
         this.sessions = sessions;
     }
 
-    /** Returns once it has them, but for those that somebody has here already. */
-    void keepThoseOf(KeptLocks before) {
+    /**
+     * Returns once it has them, but for those that somebody has here already.
+     *
+     * @param isGivenUp whether this store has gone on without that one. Until then, a server that is out of the agent's reach may
+     *     still have its sessions.
+     */
+    void keepThoseOf(KeptLocks before, BooleanSupplier isGivenUp) {
         Set<String> held = before.heldHere();
         if (held.isEmpty()) {
             return;
@@ -65,7 +70,7 @@ final class KeptLocks {
         try {
             keep(handoff, held);
         } finally {
-            Thread.ofVirtual().name("kept-locks").start(() -> watch(handoff, held, before));
+            Thread.ofVirtual().name("kept-locks").start(() -> watch(handoff, held, before, isGivenUp));
         }
     }
 
@@ -78,23 +83,44 @@ final class KeptLocks {
         });
     }
 
-    private void watch(Object handoff, Set<String> atFirst, KeptLocks before) {
+    private void watch(Object handoff, Set<String> atFirst, KeptLocks before, BooleanSupplier isGivenUp) {
         Set<String> left = new HashSet<>(atFirst);
-        for (int turns = 0, failures = 0; !left.isEmpty(); turns++) {
-            LockSupport.parkNanos((turns < EARLY_LOOKS && failures == 0 ? AT_FIRST : LATER).toNanos());
+        boolean isSettled = false;
+        for (int turns = 0; !isSettled; turns++) {
+            LockSupport.parkNanos((turns < EARLY_LOOKS ? AT_FIRST : LATER).toNanos());
             try {
-                if (failures < MOST_FAILURES) {
-                    left.retainAll(before.heldHere());
+                Optional<Set<String>> held = before.heldIfInReach();
+                if (held.isPresent()) {
+                    left.retainAll(held.get());
                 } else {
-                    left.clear();
+                    turns = EARLY_LOOKS;
+                    if (isClosed || isGivenUp.getAsBoolean()) {
+                        left.clear();
+                    }
                 }
+                // Also when nothing has changed, since the server ends a keeper that falls silent.
                 keep(handoff, Set.copyOf(left));
-                failures = 0;
+                isSettled = left.isEmpty();
             } catch (StoreException e) {
-                failures++;
-                LOG.debug("the advisory locks of the store that served before were not looked at: {}", e.code());
+                turns = EARLY_LOOKS;
+                isSettled = isClosed;
+                LOG.debug("the advisory locks of the store that served before were not kept: {}", e.code());
             }
         }
+    }
+
+    private Optional<Set<String>> heldIfInReach() {
+        try {
+            return Optional.of(heldHere());
+        } catch (StoreException e) {
+            LOG.debug("the advisory locks of the store that served before were not looked at: {}", e.code());
+            return Optional.empty();
+        }
+    }
+
+    /** The watches end at their next failure, which the closing of the pools brings about. */
+    void close() {
+        isClosed = true;
     }
 
     private synchronized void keep(Object handoff, Set<String> held) {

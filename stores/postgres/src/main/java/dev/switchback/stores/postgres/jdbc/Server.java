@@ -25,6 +25,7 @@ import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.jdbcurlresolver.PgPassParser;
@@ -225,8 +226,8 @@ public final class Server implements AutoCloseable {
     }
 
     /** See {@link KeptLocks}. */
-    public void keepLocksOf(Server before) {
-        keptLocks.keepThoseOf(before.keptLocks);
+    public void keepLocksOf(Server before, BooleanSupplier isGivenUp) {
+        keptLocks.keepThoseOf(before.keptLocks, isGivenUp);
     }
 
     public PortClaims routers() {
@@ -543,6 +544,7 @@ public final class Server implements AutoCloseable {
 
     @Override
     public void close() {
+        keptLocks.close();
         silentSessions.close();
         lostCalls.close();
         scout.close();

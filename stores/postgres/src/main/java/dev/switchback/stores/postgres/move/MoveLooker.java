@@ -1,6 +1,5 @@
 package dev.switchback.stores.postgres.move;
 
-import dev.switchback.stores.postgres.catalog.TakenAlong;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.orders.MigrationOrders;
@@ -16,6 +15,7 @@ import dev.switchback.stores.postgres.catalog.DumpAndPublicationRights;
 import dev.switchback.stores.postgres.catalog.Environments;
 import dev.switchback.stores.postgres.catalog.SchemaHistories;
 import dev.switchback.stores.postgres.catalog.Subscriptions;
+import dev.switchback.stores.postgres.catalog.TakenAlong;
 import dev.switchback.stores.postgres.codegen.drift.Changes;
 import dev.switchback.stores.postgres.codegen.move.AddedCode;
 import dev.switchback.stores.postgres.codegen.record.Keyless;

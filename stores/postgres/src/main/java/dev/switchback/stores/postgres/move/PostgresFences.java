@@ -162,16 +162,11 @@ public final class PostgresFences implements Fences {
             new OwedValues(datasetShard).sendAll(link, side.ending());
         }
         noteEarlierServing();
-        Standing closed = jointly(
+        return jointly(
                 steps.closes,
                 new Part(link, epochs, attempt),
                 "close_links(?, ?)",
                 () -> step("close(?, ?, ?)", millis(attempt), link, values(epochs)));
-        if (!move.isOld()) {
-            // Here and not where the old store opens, since a detach opens it with no word from this one.
-            side.peer().server().keepLocksOf(datasetShard.server());
-        }
-        return closed;
     }
 
     private void noteEarlierServing() {
@@ -182,9 +177,6 @@ public final class PostgresFences implements Fences {
 
     @Override
     public Standing open(List<Epoch> epochs, Occasion occasion, LockAttempt attempt) {
-        if (!move.isOld() && occasion == Occasion.HANDOFF) {
-            datasetShard.server().keepLocksOf(side.peer().server());
-        }
         Supplier<Standing> alone =
                 () -> step("open(?, ?, ?, ?)", millis(attempt), link, values(epochs), occasion.name());
         return occasion == Occasion.HANDOFF

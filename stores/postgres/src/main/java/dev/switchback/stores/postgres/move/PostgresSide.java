@@ -21,6 +21,7 @@ import dev.switchback.stores.api.Shard;
 import dev.switchback.stores.api.Siblings;
 import dev.switchback.stores.api.Side;
 import dev.switchback.stores.api.SideLook;
+import dev.switchback.stores.api.Standing;
 import dev.switchback.stores.api.Tombstones;
 import dev.switchback.stores.api.Versions;
 import dev.switchback.stores.postgres.catalog.ExtensionRows;
@@ -60,6 +61,7 @@ import dev.switchback.stores.postgres.shard.Builder;
 import dev.switchback.stores.postgres.shard.CarriedRules;
 import dev.switchback.stores.postgres.shard.DatasetShard;
 import dev.switchback.stores.postgres.shard.EndingKeys;
+import dev.switchback.stores.postgres.shard.MoveEnding;
 import dev.switchback.stores.postgres.shard.OwedValues;
 import dev.switchback.stores.postgres.shard.PostgresShard;
 import dev.switchback.stores.postgres.shard.Regeneration;
@@ -292,6 +294,23 @@ public record PostgresSide(
     }
 
     @Override
+    public void keepLocks(Epoch epoch) {
+        datasetShard
+                .server()
+                .keepLocksOf(
+                        peer.server(),
+                        () -> fences().read()
+                                .filter(own -> !own.alone() && !hasOpenedAfter(own, epoch))
+                                .isEmpty());
+    }
+
+    /** It has then been passed the locks again, by the run that the other server has now. */
+    private static boolean hasOpenedAfter(Standing own, Epoch epoch) {
+        return own.fences().stream()
+                .anyMatch(fence -> fence.authority() && fence.epoch().isAfter(epoch));
+    }
+
+    @Override
     public Map<String, String> uncarriedRows() {
         if (!WholeDatabase.isHeldBy(move.layout())) {
             return Map.of();
@@ -427,13 +446,8 @@ public record PostgresSide(
     }
 
     private void storeDeposits() {
-        String function = datasetShard.names().code() + ".store_before_amending";
         try (Session session = datasetShard.server().background()) {
-            // An earlier release's functions take no deposits.
-            boolean more = session.isTrue("SELECT to_regproc(?) IS NOT NULL", function);
-            while (more) {
-                more = session.isTrue("SELECT " + function + "()");
-            }
+            MoveEnding.storeDeposits(session, datasetShard.names());
         }
     }
 

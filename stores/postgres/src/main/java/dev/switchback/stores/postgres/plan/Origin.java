@@ -1,6 +1,5 @@
 package dev.switchback.stores.postgres.plan;
 
-import dev.switchback.stores.postgres.catalog.TakenAlong;
 import dev.switchback.protocol.orders.Inspection;
 import dev.switchback.protocol.spec.Layout;
 import dev.switchback.protocol.spec.Slicing;
@@ -19,6 +18,7 @@ import dev.switchback.stores.postgres.catalog.Mapping;
 import dev.switchback.stores.postgres.catalog.ScratchTables;
 import dev.switchback.stores.postgres.catalog.SqlText;
 import dev.switchback.stores.postgres.catalog.Table.Column;
+import dev.switchback.stores.postgres.catalog.TakenAlong;
 import dev.switchback.stores.postgres.catalog.WholeDatabase;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Installed;

@@ -1,6 +1,5 @@
 package dev.switchback.stores.postgres.plan;
 
-import dev.switchback.stores.postgres.catalog.TakenAlong;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.LayoutId;
@@ -18,6 +17,7 @@ import dev.switchback.stores.postgres.catalog.Mapping;
 import dev.switchback.stores.postgres.catalog.ScratchTables;
 import dev.switchback.stores.postgres.catalog.SqlText;
 import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.catalog.TakenAlong;
 import dev.switchback.stores.postgres.codegen.Generator;
 import dev.switchback.stores.postgres.codegen.blueprint.Blueprint;
 import dev.switchback.stores.postgres.codegen.blueprint.LayoutText;

@@ -43,8 +43,8 @@ public record KeptRows(Names names, Installed installed) {
         return others.isEmpty()
                 ? ""
                 : save(
-                        template(others).with("lockMode", "'SHARE'").with("made", Sql.textArray(made)),
-                        "of_other_tables")
+                                template(others).with("lockMode", "'SHARE'").with("made", Sql.textArray(made)),
+                                "of_other_tables")
                         + save(template(others), "of_half_detached");
     }
 

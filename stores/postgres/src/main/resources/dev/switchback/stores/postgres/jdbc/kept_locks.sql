@@ -2,12 +2,14 @@
 
 -- name: held
 -- Each as its holder, and then as the kind of its key, the key's halves and its mode. A transaction of the application's may also have
--- locks of ours, whose keys Names lists. Between transactions it has none.
-SELECT concat_ws(' ', pid, objsubid, classid, objid, mode)
-FROM pg_locks l JOIN pg_stat_activity a USING (pid)
-WHERE locktype = 'advisory' AND granted AND a.datname = current_database() AND l.database = a.datid AND application_name <> 'switchback'
-  AND (virtualtransaction LIKE '%/0'
-       OR CASE objsubid WHEN 2 THEN classid::bigint >> 8 <> x'535742'::integer ELSE objid::bigint >> 24 <> x'53'::integer END)
+-- locks of ours, whose keys Names lists. It has one with a whole key only beside a pair that names the same dataset.
+WITH held AS MATERIALIZED (
+  SELECT l.*, virtualtransaction NOT LIKE '%/0' AND objsubid = 2 AND classid::bigint >> 8 = x'535742'::integer AS is_our_pair
+  FROM pg_locks l JOIN pg_stat_activity a USING (pid)
+  WHERE locktype = 'advisory' AND granted AND a.datname = current_database() AND l.database = a.datid AND application_name <> 'switchback')
+SELECT concat_ws(' ', pid, objsubid, classid, objid, mode) FROM held
+WHERE NOT is_our_pair
+  AND NOT (objsubid = 1 AND objid::bigint >> 24 = x'53'::integer AND (pid, classid) IN (SELECT pid, objid FROM held WHERE is_our_pair))
 
 -- name: begin
 -- The transaction keeps a pooler from handing the connection on. An agent that falls silent must not keep the locks for ever.

@@ -1,9 +1,9 @@
 package dev.switchback.stores.postgres.move.schema;
 
-import dev.switchback.stores.postgres.catalog.TakenAlong;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.postgres.catalog.DumpAndPublicationRights;
+import dev.switchback.stores.postgres.catalog.TakenAlong;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.shard.DatasetShard;
