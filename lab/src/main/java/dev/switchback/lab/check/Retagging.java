@@ -19,7 +19,7 @@ import java.util.stream.LongStream;
  */
 public record Retagging(long epoch, long since) {
 
-    /** The history as it would be had the records kept their tags. It excuses no change of content or of a counter. */
+    /** The history as it would be had the records kept their tags. It excuses no change of content or of a counter, and no tag that goes back. */
     public static List<Exchange> takeOut(List<Retagging> retaggings, List<Exchange> exchanges) {
         if (retaggings.isEmpty()) {
             return exchanges;
@@ -99,6 +99,18 @@ public record Retagging(long epoch, long since) {
         return first;
     }
 
+    /** Whether the earlier tag was shown or matched for a request that was sent once the later one had been shown. */
+    private static boolean wentBack(List<Exchange> ofKey, long later, long earlier) {
+        long shown = ofKey.stream()
+                .filter(exchange -> exchange.version() == later)
+                .mapToLong(Exchange::done)
+                .min()
+                .orElse(Long.MAX_VALUE);
+        return ofKey.stream()
+                .filter(exchange -> exchange.sent() > shown && exchange.status() / 100 == 2)
+                .anyMatch(exchange -> exchange.version() == earlier || exchange.condition() == earlier);
+    }
+
     private boolean outdated(Exchange exchange) {
         return exchange.status() == 412
                 && exchange.condition() >= PackedVersions.FIRST
@@ -108,6 +120,7 @@ public record Retagging(long epoch, long since) {
 
     private static List<Exchange> withFirstTags(List<Retagging> retaggings, List<Exchange> ofKey) {
         Map<Long, Long> firstTags = firstTags(ofKey);
+        firstTags.entrySet().removeIf(tags -> wentBack(ofKey, tags.getKey(), tags.getValue()));
         LongUnaryOperator first = version -> version >= PackedVersions.FIRST
                         && retaggings.stream().anyMatch(retagging -> retagging.epoch == PackedVersions.epoch(version))
                 ? firstTags.getOrDefault(version, version)

@@ -26,6 +26,18 @@ class RetaggingTest {
     }
 
     @Test
+    void onceTheLaterTagHasBeenShownTheEarlierOneIsNeitherShownNorMatched() {
+        long earlier = PackedVersions.of(1, 1);
+        for (Exchange stale : List.of(
+                exchange(Kind.GET, Exchange.ALWAYS, 300, 200, earlier, WRITTEN),
+                exchange(Kind.PUT, earlier, 300, 200, PackedVersions.of(5, 2), Story.content(3)))) {
+            List<Exchange> history = Retagging.takeOut(AT_EPOCH_5, List.of(WRITE, read(5, 1, WRITTEN), stale));
+
+            assertThat(Register.check(1, Story.content(1), history, List.of())).isNotEmpty();
+        }
+    }
+
+    @Test
     void onlyAnEarlierTagMayFailToMatchAndOnlyAfterTheChange() {
         assertThat(violations(AT_EPOCH_5, unmatched(1, 200))).isEmpty();
 

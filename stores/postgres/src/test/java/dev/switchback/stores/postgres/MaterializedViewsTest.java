@@ -3,6 +3,9 @@ package dev.switchback.stores.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.switchback.agent.move.schema.ViewRefreshes;
+import dev.switchback.agent.move.stream.StorePair;
+import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.stores.api.Fences;
 import dev.switchback.stores.api.MaterializedViews;
@@ -144,6 +147,19 @@ class MaterializedViewsTest {
 
         // A new store that answers too late is not waited for.
         assertThat(rig.old.texts(ALL).getFirst()).isIn(counts, "2 4 2");
+    }
+
+    @Test
+    void norDoesItRefreshAViewThatTheNewStoreSaysItHasNot() throws SQLException {
+        refreshUnseen("SELECT");
+        DatasetOrders detach = rig.beginDetach(false).orders();
+        StorePair ends = StorePair.open(rig.driver, detach, 0, Thread::startVirtualThread);
+        new ViewRefreshes(ends).passOnLastAges(detach.shards().getFirst().epoch());
+        ends.retire();
+
+        rig.startAgent().awaitFacts(facts -> facts.move().alone());
+
+        assertThat(rig.old.texts(ALL)).containsExactly("2 4 1");
     }
 
     /** Its restore refreshes each view, which is not the refresh that it lacks. */
