@@ -46,6 +46,14 @@ record MemoryContents(MemorySide side) implements Contents {
     }
 
     @Override
+    public List<List<String>> differencesAfter(List<String> key, int most) {
+        return Disk.between(side.link().progress.differences, key == null ? null : Items.id(key), null).keySet().stream()
+                .limit(most)
+                .map(Items::key)
+                .toList();
+    }
+
+    @Override
     public Iterable<Parcel> parcels(Collection<List<String>> keys) {
         return List.of(pack(keys));
     }

@@ -76,7 +76,7 @@ record ChunkDiff(StorePair ends, Epoch readmit, MigrationOrders.@Nullable Repair
     private Map<List<String>, String> compare(Collection<List<String>> keys) {
         Map<List<String>, String> found = new LinkedHashMap<>();
         Map<List<String>, Version> inFlight = new LinkedHashMap<>();
-        for (Contents.Comparison each : look(keys)) {
+        for (Contents.Comparison each : look(ends, keys)) {
             if (!each.theirs().equals(each.ours())) {
                 inFlight.put(each.key(), Collections.max(List.of(each.theirs(), each.ours())));
             } else if (each.kind() != null) {
@@ -86,7 +86,7 @@ record ChunkDiff(StorePair ends, Epoch readmit, MigrationOrders.@Nullable Repair
         if (!inFlight.isEmpty()) {
             ends.settle();
             requireNoSuspension();
-            for (Contents.Comparison each : look(inFlight.keySet())) {
+            for (Contents.Comparison each : look(ends, inFlight.keySet())) {
                 Version lower = Collections.min(List.of(each.theirs(), each.ours()));
                 // Equal records, of which one has no version, are those of a tombstone that has been collected.
                 boolean collected = lower.counter() == 0 && each.kind() == null;
@@ -100,7 +100,7 @@ record ChunkDiff(StorePair ends, Epoch readmit, MigrationOrders.@Nullable Repair
         return found;
     }
 
-    private List<Contents.Comparison> look(Collection<List<String>> keys) {
+    static List<Contents.Comparison> look(StorePair ends, Collection<List<String>> keys) {
         List<Contents.Comparison> compared = new ArrayList<>();
         for (Parcel parcel : ends.old().contents().parcels(keys)) {
             compared.addAll(ends.next().contents().compare(parcel));

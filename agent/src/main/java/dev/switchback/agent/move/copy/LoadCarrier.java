@@ -33,6 +33,7 @@ public record LoadCarrier(StorePair ends, DatasetOrders orders, LockAttempt atte
     /** A store that someone has broken cannot be read, and must not bar the way out of it. */
     public void carry() {
         try {
+            serving().ifPresent(new LackingWrites(ends)::carry);
             ends.next().side().loads().ifPresent(this::carry);
         } catch (StoreException e) {
             if (e.kind() != StoreException.Kind.FAILED) {

@@ -50,6 +50,9 @@ public interface Contents {
 
     List<List<String>> misfitsAfter(@Nullable List<String> key, int most);
 
+    /** In the new store: the records that verification has found to differ, in the order of their keys. */
+    List<List<String>> differencesAfter(@Nullable List<String> key, int most);
+
     /** Each is read only when it is asked for, and holds no more than an agent has room for. */
     Iterable<Parcel> parcels(Collection<List<String>> keys);
 

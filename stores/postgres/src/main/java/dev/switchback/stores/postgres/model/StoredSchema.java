@@ -53,7 +53,9 @@ public record StoredSchema(String name, String formatTable, List<List<String>> u
             // One step a line, in the order in which they run.
             "move_4_listeners", "move_4_drawing", "move_4_slots");
 
-    private static final List<String> TO_MOVE_5 = List.of();
+    private static final List<String> TO_MOVE_5 = List.of(
+            // One step a line, in the order in which they run.
+            "move_5_marks");
 
     public static StoredSchema ofShard(Names names) {
         return new StoredSchema(names.state(), "state", List.of(TO_SHARD_2, TO_SHARD_3, TO_SHARD_4));

@@ -67,6 +67,12 @@ public record PostgresContents(DatasetShard datasetShard, int link, CommitMode e
     }
 
     @Override
+    public List<List<String>> differencesAfter(@Nullable List<String> key, int most) {
+        return MisfitList.keysAfter(
+                datasetShard, datasetShard.names().move() + ".differences", "link = " + link, key, most);
+    }
+
+    @Override
     public Iterable<Parcel> parcels(Collection<List<String>> keys) {
         return calls().packAll("pack_keys", String.valueOf(link), List.copyOf(keys));
     }

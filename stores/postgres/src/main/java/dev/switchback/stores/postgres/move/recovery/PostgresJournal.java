@@ -7,6 +7,7 @@ import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.CodeVersion;
 import dev.switchback.stores.postgres.move.stream.LinkCalls;
 import dev.switchback.stores.postgres.sql.Names;
 import java.util.List;
@@ -17,6 +18,7 @@ public record PostgresJournal(LinkCalls calls) implements Journal {
 
     private static final int LISTED_AT_ONCE = 20_000;
     private static final int SETTLED_AT_ONCE = 500;
+    private static final int FIRST_FORMAT_WITH_TRUE_MARKS = 8;
 
     @Override
     public Past past() {
@@ -26,10 +28,16 @@ public record PostgresJournal(LinkCalls calls) implements Journal {
         try (Session session = calls.session()) {
             List<Mark> marks =
                     session.records(names().template().render("move/move_journal#marks"), Mark.class, calls.link());
+            boolean isTrusted = CodeVersion.read(session, names()).format() >= FIRST_FORMAT_WITH_TRUE_MARKS;
             return new Past(
-                    marks,
+                    isTrusted ? marks : marks.stream().map(PostgresJournal::distrusted).toList(),
                     marks.isEmpty() && session.isTrue(names().template().render("move/move_refill#was_emptied")));
         }
+    }
+
+    /** As move_5_marks.sql leaves it, for a readmit that comes before the upgrade. */
+    private static Mark distrusted(Mark mark) {
+        return new Mark(mark.readmit(), mark.inOld(), mark.inNew(), Math.max(mark.wholeAfter(), Long.MAX_VALUE - 1));
     }
 
     @Override
