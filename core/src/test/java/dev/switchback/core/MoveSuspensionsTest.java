@@ -31,8 +31,11 @@ class MoveSuspensionsTest {
     /** Of the six links, those to the first new shard. */
     private static final List<Integer> LINKS_OF_X = List.of(0, 2, 4);
 
+    /** Each old shard has one of those, and takes its other link along. */
+    private static final List<Integer> ALL_LINKS = List.of(0, 1, 2, 3, 4, 5);
+
     @Test
-    void onlyTheLinksOfAStoreThatStaysAwayAreSuspendedAndTheyPassNoGateUntilVerifiedAgain() {
+    void theOldShardsOfAStoreThatStaysAwayAreSuspendedAndTheyPassNoGateUntilVerifiedAgain() {
         MoveScenario move = MoveScenario.verified();
         move.kill(move.leave.getFirst()).hear(Duration.ofMillis(500)).tick();
         assertThat(suspended(move)).isEmpty();
@@ -42,7 +45,7 @@ class MoveSuspensionsTest {
                 .settle()
                 .hear(Duration.ofSeconds(5))
                 .tick();
-        assertThat(suspended(move)).isEqualTo(LINKS_OF_X);
+        assertThat(suspended(move)).isEqualTo(ALL_LINKS);
         assertThat(Scenario.codes(move.status().blockers())).containsExactly("suspended");
         assertThat(move.status().blockers().getFirst().message()).endsWith("; leave-0 is out of reach");
         assertThat(move.status().notes()).singleElement().asString().contains("each write has one copy");
@@ -64,7 +67,7 @@ class MoveSuspensionsTest {
         MoveScenario move = MoveScenario.verified();
         move.restart(move.leave.getFirst()).report();
 
-        assertThat(suspended(move)).isEqualTo(LINKS_OF_X);
+        assertThat(suspended(move)).isEqualTo(ALL_LINKS);
         assertThat(actions(move.settle())).endsWith("suspend", "attach", "verified");
     }
 
@@ -123,7 +126,7 @@ class MoveSuspensionsTest {
     void anOldServerThatIsRestoredToBeforeTheSuspensionWaitsForTheNewOne() {
         MoveScenario move = MoveScenario.verified();
         Epoch before = move.links().getFirst().epoch;
-        outage(move).links().getFirst().epoch = before;
+        outage(move).links().subList(0, 2).forEach(link -> link.epoch = before);
         move.restart(move.main.getFirst()).settle().hear(Duration.ofMinutes(1)).tick();
 
         assertThat(move.rules.orders().shards().getFirst().boot())
@@ -133,7 +136,8 @@ class MoveSuspensionsTest {
 
         move.restart(move.leave.getFirst()).report();
         assertThat(move.rules.orders().shards().getFirst().readmit()).isTrue();
-        assertThat(suspended(move)).containsExactly(2, 4);
+        // The second was readmitted first, and has then followed its sibling.
+        assertThat(suspended(move)).containsExactly(1, 2, 3, 4, 5);
         assertThat(move.settle().status().phase()).isEqualTo(Phase.VERIFIED);
     }
 
@@ -141,16 +145,41 @@ class MoveSuspensionsTest {
     void anOldServerThatHasRestartedIsNotLeftAlone() {
         MoveScenario move = MoveScenario.verified();
 
-        assertThat(suspended(outage(move.restart(move.main.getFirst())))).containsExactly(2, 4);
+        assertThat(suspended(outage(move.restart(move.main.getFirst())))).containsExactly(2, 3, 4, 5);
     }
 
     @Test
-    void aLinkThatWasEverCutOverIsNotSuspendedThoughTheOthersAre() {
+    void noLinkIsSuspendedBesideOneOfItsOldShardsThatWasEverCutOver() {
         MoveScenario move =
                 MoveScenario.verified().run(new Command.Cutover(MOVE, 1)).settle();
         move.run(ROLLBACK).settle().kill(move.leave.getLast());
 
-        assertThat(suspended(outage(move))).containsExactly(1, 3, 5);
+        assertThat(suspended(outage(move))).isEmpty();
+    }
+
+    @Test
+    void anOldShardsLinksCatchUpOnlyOnceAllOfTheirNewShardsAreBack() {
+        MoveScenario move = outage(MoveScenario.verified());
+        move.kill(move.leave.getLast()).report();
+
+        move.restart(move.leave.getFirst()).settle();
+        assertThat(actions(move)).doesNotContain("catch_up");
+        assertThat(move.status().blockers().getFirst().message()).endsWith("; leave-1 is out of reach");
+
+        assertThat(actions(move.restart(move.leave.getLast()).settle()))
+                .containsOnlyOnce("catch_up")
+                .endsWith("verified");
+    }
+
+    @Test
+    void aLinkWhoseNewShardIsUpStaysSuspendedThroughARestartOfItsOldServer() {
+        MoveScenario move = outage(MoveScenario.verified());
+        int before = actions(move).size();
+
+        move.restart(move.main.getFirst()).settle();
+
+        assertThat(suspended(move)).isEqualTo(ALL_LINKS);
+        assertThat(actions(move).stream().skip(before)).doesNotContain("readmit");
     }
 
     @Test
@@ -202,7 +231,7 @@ class MoveSuspensionsTest {
         // The readmits take the place of the catch-ups' intents.
         move.main.forEach(move::restart);
         move.settle();
-        assertThat(suspended(outage(move))).isEqualTo(LINKS_OF_X);
+        assertThat(suspended(outage(move))).isEqualTo(ALL_LINKS);
     }
 
     @Test
@@ -220,7 +249,7 @@ class MoveSuspensionsTest {
         MoveScenario move = outage(MoveScenario.adopted()
                 .run(MoveScenario.start(WhenDown.SUSPEND, Duration.ofMinutes(1)))
                 .settle());
-        assertThat(suspended(move)).isEqualTo(LINKS_OF_X);
+        assertThat(suspended(move)).isEqualTo(ALL_LINKS);
 
         assertThat(move.hear(Duration.ofMinutes(1)).tick().settle().status().phase())
                 .isEqualTo(Phase.DETACHED);

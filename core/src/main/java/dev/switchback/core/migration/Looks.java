@@ -177,7 +177,9 @@ final class Looks {
                 && (!seen.equals(trusted) || known.oldBoot().equals(Links.EMPTIED))
                 && !predatesReadmit(link, report);
         // A run that was seen before the trust moved on may be an earlier one. A later one will be reported again.
-        String otherwise = trusted.equals(known.trustedBoot()) ? known.oldBoot() : trusted;
+        boolean isJustReadmitted =
+                opened && link.intent().readmits() && link.intent().epoch().isAfter(known.trustedAt());
+        String otherwise = trusted.equals(known.trustedBoot()) && !isJustReadmitted ? known.oldBoot() : trusted;
         return new Servers(
                 later ? Objects.requireNonNull(seen) : otherwise,
                 trusted,

@@ -14,6 +14,7 @@ import dev.switchback.core.state.State;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.protocol.orders.MoveFacts;
 import dev.switchback.protocol.orders.ShardFacts;
 import dev.switchback.protocol.orders.ShardReport;
 import dev.switchback.protocol.spec.WhenDown;
@@ -25,12 +26,16 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Going on without a move's new store while it is out of reach, and taking it back, on links that have never been cut
  * over. Like a detach, each step names the trusted run of the old server, the only one that is known to hold every
  * acknowledged write. A later run is trusted if its disk holds the suspension, and otherwise waits for a readmit,
  * which needs both stores.
+ *
+ * <p>An old shard's links are suspended together, and catch up together, since its transactions and rules span them. A link
+ * that stayed mirrored would give a restored disk its halves of those. spec/links.pml is the model.
  */
 public final class MoveSuspensions {
     /** A look and a report come before the first word of an outage. */
@@ -80,7 +85,9 @@ public final class MoveSuspensions {
             order(
                     draft,
                     dataset,
-                    link -> due.links().contains(link.number()) && maySuspend(dataset, link),
+                    link -> maySuspend(dataset, link)
+                            && siblings(dataset, link)
+                                    .anyMatch(lost -> due.links().contains(lost.number()) && maySuspend(dataset, lost)),
                     MoveSuspensions::trustedRunAlone,
                     SUSPEND,
                     "the new store is out of reach");
@@ -99,21 +106,44 @@ public final class MoveSuspensions {
                 MoveSuspensions::trustedRunAlone,
                 SUSPEND,
                 "the old server has restarted, with all that the new store has");
+        followSiblings(draft, draft.state().dataset(name));
         Dataset dataset = draft.state().dataset(name);
         Function<ShardRecord, String> seenRuns =
                 link -> Objects.requireNonNull(link.seen().facts()).boot();
-        Predicate<ShardRecord> back = link -> readmitsWhileOpen(dataset, link)
-                && isBack(link)
-                && dataset.running().detachAgain() == null;
+        Predicate<ShardRecord> back = link -> readmitsWhileOpen(dataset, link) && isBack(link);
+        Predicate<ShardRecord> due = link -> readmitsWhileOpen(dataset, link)
+                && dataset.running().detachAgain() == null
+                && siblings(dataset, link).anyMatch(back)
+                && siblings(dataset, link).allMatch(back.or(each -> !isAway(dataset, each)));
+        Predicate<ShardRecord> restarted =
+                link -> siblings(dataset, link).anyMatch(back.and(each -> !Links.isSuspended(each)));
+        order(draft, dataset, due.and(restarted), seenRuns, SUSPEND, "the new store has restarted");
+        order(draft, dataset, due.and(restarted.negate()), seenRuns, "catch_up", "the new store is back");
+        attach(draft, draft.state().dataset(name));
+    }
+
+    /** For a link that has been readmitted or attached beside a suspended one, or that release 0.7 left mirrored. */
+    private static void followSiblings(Draft draft, Dataset dataset) {
         order(
                 draft,
                 dataset,
-                back.and(link -> !Links.isSuspended(link)),
-                seenRuns,
+                link -> maySuspend(dataset, link)
+                        && link.mirrored()
+                        && siblings(dataset, link)
+                                .anyMatch(lost -> Links.awaitsNewStore(lost)
+                                        && lost.servers().newIsLost()),
+                MoveSuspensions::trustedRunAlone,
                 SUSPEND,
-                "the new store has restarted");
-        order(draft, dataset, back.and(Links::isSuspended), seenRuns, "catch_up", "the new store is back");
-        attach(draft, draft.state().dataset(name));
+                "another of the old shard's new shards is out of reach");
+    }
+
+    /** Whether it is suspended for its new store's outage, or is about to be. */
+    private static boolean isAway(Dataset dataset, ShardRecord link) {
+        return Links.awaitsNewStore(link) || (link.servers().newIsLost() && maySuspend(dataset, link));
+    }
+
+    private static Stream<ShardRecord> siblings(Dataset dataset, ShardRecord link) {
+        return dataset.slicing().linksOfSameOldShard(link.number()).stream().map(dataset.shards()::get);
     }
 
     /** No store can tell whether an old server that restarts during a suspension still has the writes with one copy. */
@@ -167,7 +197,8 @@ public final class MoveSuspensions {
     /** Whether the reported run of the old server has every write that the new store has, which is all that a readmit could give it. */
     static boolean holdsAll(ShardRecord link, ShardReport report) {
         Epoch since = link.intent().awaySince();
-        Epoch onDisk = report.oldEpoch();
+        MoveFacts ofBoth = report.facts() == null ? null : report.facts().move();
+        Epoch onDisk = ofBoth == null ? report.oldEpoch() : ofBoth.oldDiskAt();
         return since != null
                 && onDisk != null
                 && !since.isAfter(onDisk)
@@ -203,8 +234,11 @@ public final class MoveSuspensions {
     private static boolean isEligible(Dataset dataset, ShardRecord link) {
         return dataset.moving()
                 && dataset.isIn(MigrationOrders.Stage.MIRRORING)
-                && (dataset.running().plan().whenDown() == WhenDown.SUSPEND || Links.isSuspended(link))
-                && dataset.running().hasNeverCutOver(link.number());
+                && (Links.isSuspended(link)
+                        ? dataset.running().hasNeverCutOver(link.number())
+                        : dataset.running().plan().whenDown() == WhenDown.SUSPEND
+                                && siblings(dataset, link)
+                                        .allMatch(each -> dataset.running().hasNeverCutOver(each.number())));
     }
 
     private static void order(

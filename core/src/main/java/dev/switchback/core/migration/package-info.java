@@ -14,7 +14,7 @@
  *   <li>Its slices are handed over only once it has reported its last intent ({@code cutover}, {@code rollback}). A
  *       rollback that cannot wait for that is a readmit that opens the old store.
  *   <li>With {@code when_down: suspend}, a new store that has never been cut over is suspended when it restarts or is
- *       out of reach for 2 s ({@code suspend}, {@code catch_up}, {@code attach}). Any other restart readmits the
+ *       out of reach for 2 s, together with its old shards' other links ({@code suspend}, {@code catch_up}, {@code attach}). Any other restart readmits the
  *       server's links, and names the runs of both servers ({@code readmit}).
  *   <li>Once no link needs the other store, one decision makes the dataset ordinary again in the store that survives
  *       ({@code move_ended}). It takes no new migration and no {@code release} until each shard has dropped its share

@@ -79,7 +79,11 @@ public final class Links {
     /** For a link that is suspended. */
     public static Blocker whySuspended(Dataset dataset, ShardRecord link) {
         String store = "store " + dataset.running().plan().store();
-        int newShard = dataset.slicing().link(link.number()).to();
+        int lost = dataset.slicing().linksOfSameOldShard(link.number()).stream()
+                .filter(each -> dataset.shards().get(each).servers().newIsLost())
+                .findFirst()
+                .orElse(link.number());
+        int newShard = dataset.slicing().link(lost).to();
         String cause = awaitsNewStore(link)
                 ? "; " + dataset.running().move().store().shardName(newShard) + " is out of reach"
                 : "";

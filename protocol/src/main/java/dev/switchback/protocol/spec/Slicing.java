@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,6 +83,12 @@ public record Slicing(
     public Link link(int routedShard) {
         int from = routedShard / linksPerShard();
         return new Link(from, target == null ? from : routedShard % linksPerShard() * stride() + from % stride());
+    }
+
+    /** In order, and with this one. */
+    public List<Integer> linksOfSameOldShard(int link) {
+        int first = link / linksPerShard() * linksPerShard();
+        return IntStream.range(first, first + linksPerShard()).boxed().toList();
     }
 
     public int linksPerShard() {

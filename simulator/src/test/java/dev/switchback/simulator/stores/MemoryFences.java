@@ -87,8 +87,8 @@ record MemoryFences(MemorySide side) implements Fences {
                 || ((occasion != Occasion.HANDOFF || (side.move().built && link.progress.isVerified()))
                         && link.progress.isDone(Ranges.Pass.COPY)
                         && side.misfits().isEmpty());
-        if (fit && occasion == Occasion.READMIT) {
-            requireNoOtherInDoubt();
+        if (fit && occasion != Occasion.HANDOFF) {
+            requireNoOtherInDoubt(List.of(side.number()));
         }
         if (!fit && occasion == Occasion.CONTRACT) {
             throw MemoryServer.failed("the new store no longer holds every record, so nothing was dropped");
@@ -131,7 +131,7 @@ record MemoryFences(MemorySide side) implements Fences {
     }
 
     @Override
-    public Standing suspend(Epoch epoch, String boot, LockAttempt attempt) {
+    public Standing suspend(Epoch epoch, String boot, List<Integer> links, LockAttempt attempt) {
         if (side.move().links.size() > 1 && validFences().isEmpty() && recordRun(epoch, boot)) {
             for (Disk.Fence fence : side.link().fences) {
                 fence.authority = false;
@@ -139,13 +139,17 @@ record MemoryFences(MemorySide side) implements Fences {
             }
             side.link().doubt = false;
         }
-        if (recordRun(epoch, boot)) {
-            if (side.link().fences.stream().noneMatch(fence -> fence.authority)) {
-                requireNoOtherInDoubt();
-            }
-            serveAlone(epoch);
-            side.link().readmit = epoch;
-            side.link().reconciling = true;
+        List<MemoryFences> together = links.stream()
+                .map(link -> new MemoryFences(side.ofLink(link)))
+                .filter(each -> each.recordRun(epoch, boot))
+                .toList();
+        if (together.stream().flatMap(each -> each.side.link().fences.stream()).anyMatch(fence -> !fence.authority)) {
+            requireNoOtherInDoubt(links);
+        }
+        for (MemoryFences each : together) {
+            each.serveAlone(epoch);
+            each.side.link().readmit = epoch;
+            each.side.link().reconciling = true;
         }
         return afterwards();
     }
@@ -215,9 +219,9 @@ record MemoryFences(MemorySide side) implements Fences {
         return true;
     }
 
-    private void requireNoOtherInDoubt() {
+    private void requireNoOtherInDoubt(List<Integer> links) {
         if (side.move().links.entrySet().stream()
-                .anyMatch(each -> each.getKey() != side.number() && each.getValue().doubt)) {
+                .anyMatch(each -> !links.contains(each.getKey()) && each.getValue().doubt)) {
             throw new StoreException(
                     StoreException.Kind.NOT_READY,
                     StoreException.OTHER_LINKS,

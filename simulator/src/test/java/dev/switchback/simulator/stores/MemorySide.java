@@ -32,6 +32,11 @@ import java.util.Optional;
 /** Follows {@code MoveInstaller} and {@code MoveLooker}. */
 record MemorySide(MemoryServer server, int shardIndex, int number, boolean isOld, LayoutId layout, Committer committer)
         implements Side {
+    /** This end of another link of the same server. */
+    MemorySide ofLink(int link) {
+        return new MemorySide(server, shardIndex, link, isOld, layout, committer);
+    }
+
     @Override
     public Shard shard() {
         return new MemoryShard(server, shardIndex, committer);

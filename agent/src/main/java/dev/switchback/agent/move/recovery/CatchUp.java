@@ -14,6 +14,7 @@ import dev.switchback.stores.api.Look;
 import dev.switchback.stores.api.Standing;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +62,7 @@ public final class CatchUp {
         Standing ofOld = old.fences().read().orElse(null);
         if (ofOld != null && !fencedAt.equals(epoch)) {
             if (epoch.isAfter(ofOld.highestEpoch())) {
-                old.fences().suspend(epoch, ShardFacts.oldBootOf(boot), attempt.insisting());
+                old.fences().suspend(epoch, ShardFacts.oldBootOf(boot), suspendedAlike(dataset), attempt.insisting());
             }
             fencedAt = epoch;
             return;
@@ -79,6 +80,22 @@ public final class CatchUp {
             }
             takeBack(epoch, Ordered.move(dataset).detachedAt(), ofOld, ofNew, attempt);
         }
+    }
+
+    private List<Integer> suspendedAlike(DatasetOrders dataset) {
+        ShardOrders own = dataset.shards().get(ends.link());
+        return dataset.slicing().linksOfSameOldShard(ends.link()).stream()
+                .filter(link -> {
+                    ShardOrders other = dataset.shards().get(link);
+                    return other.suspension()
+                            && other.epoch().equals(own.epoch())
+                            && oldBootOf(other).equals(oldBootOf(own));
+                })
+                .toList();
+    }
+
+    private static String oldBootOf(ShardOrders orders) {
+        return ShardFacts.oldBootOf(Objects.requireNonNull(orders.boot()));
     }
 
     private void takeBack(Epoch epoch, @Nullable Epoch detach, Standing ofOld, Standing ofNew, LockAttempt attempt)

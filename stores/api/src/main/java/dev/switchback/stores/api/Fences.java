@@ -82,8 +82,12 @@ public interface Fences {
     /** In the old store, records a suspension as its {@link Standing#readmit}, if {@code boot} is the running one. It waits for nobody. */
     Standing beginSuspension(Epoch epoch, String boot);
 
-    /** As {@link #detach}, but the old store is then {@link Standing#suspended} until its {@link #endReadmit}. */
-    Standing suspend(Epoch epoch, String boot, LockAttempt attempt);
+    /**
+     * As {@link #detach}, but the old store is then {@link Standing#suspended} until its {@link #endReadmit}.
+     *
+     * @param links this one, and the others of its shard that are suspended at that epoch. All take the step at once.
+     */
+    Standing suspend(Epoch epoch, String boot, List<Integer> links, LockAttempt attempt);
 
     /** Has the old store, which was suspended at this epoch, post its writes again. */
     Standing resume(Epoch epoch, LockAttempt attempt);

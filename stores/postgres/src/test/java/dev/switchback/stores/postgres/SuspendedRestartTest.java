@@ -8,6 +8,7 @@ import dev.switchback.protocol.Json;
 import dev.switchback.stores.api.Fences;
 import dev.switchback.stores.postgres.move.PostgresSide;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The controllers name a new run of the old server in a suspension. */
@@ -25,12 +26,12 @@ class SuspendedRestartTest {
             Epoch epoch = first.read().orElseThrow().highestEpoch().next();
             rig.forgetTheOldRun();
 
-            assertThatThrownBy(() -> first.suspend(epoch, "again", Rig.PATIENT)).hasMessageContaining("sequences");
+            assertThatThrownBy(() -> first.suspend(epoch, "again", List.of(0), Rig.PATIENT)).hasMessageContaining("sequences");
             assertThatThrownBy(() -> rig.old.write("INSERT INTO jobs VALUES (2)"))
                     .hasFieldOrPropertyWithValue("SQLState", "SB421");
 
-            assertThat(second.suspend(epoch, "again", Rig.PATIENT).suspended()).isTrue();
-            assertThat(first.suspend(epoch, "again", Rig.PATIENT).suspended()).isTrue();
+            assertThat(second.suspend(epoch, "again", List.of(1), Rig.PATIENT).suspended()).isTrue();
+            assertThat(first.suspend(epoch, "again", List.of(0), Rig.PATIENT).suspended()).isTrue();
             rig.old.write("INSERT INTO jobs VALUES (1), (2)");
         }
     }

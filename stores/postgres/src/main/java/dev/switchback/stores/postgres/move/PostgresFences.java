@@ -195,10 +195,10 @@ public final class PostgresFences implements Fences {
     }
 
     @Override
-    public Standing suspend(Epoch epoch, String boot, LockAttempt attempt) {
+    public Standing suspend(Epoch epoch, String boot, List<Integer> links, LockAttempt attempt) {
         SqlTemplate values = at(epoch).with("boot", Sql.literal(boot)).with("waitMs", millis(attempt));
         step(values, "vouch");
-        return step(values, "suspend");
+        return step(values.with("links", Sql.list(links, String::valueOf)), "suspend");
     }
 
     @Override

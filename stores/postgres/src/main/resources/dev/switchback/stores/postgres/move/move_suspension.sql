@@ -22,17 +22,20 @@ DO $switchback$ BEGIN
 END $switchback$
 
 -- name: suspend
--- From here on nothing is posted. The version rows tell what the new store has missed.
-DO $switchback$ BEGIN
+-- From here on nothing is posted. The version rows tell what the new stores have missed. The links go in one transaction, or one of them
+-- could take its half of a transaction whose other half has no entry to ride along by.
+DO $switchback$
+DECLARE
+  _links integer[];
+BEGIN
   PERFORM ${code}.lock_fences(${waitMs});
-  IF ${code}.record_run(${link}, ${epoch}, ${boot}) THEN
-    IF EXISTS (SELECT FROM ${move}.links WHERE doubt AND link <> ${link})
-       AND NOT EXISTS (SELECT FROM ${move}.fences WHERE link = ${link} AND authority) THEN
-      RAISE SQLSTATE 'SB425' USING MESSAGE = 'its sequences wait until every shard that it is linked with has been reconciled';
-    END IF;
-    PERFORM ${code}.serve_alone(${link}, ${epoch});
-    UPDATE ${move}.links SET readmit = ${epoch}, reconciling = true WHERE link = ${link};
+  _links := ARRAY(SELECT link FROM unnest(ARRAY[${links}]) link WHERE ${code}.record_run(link, ${epoch}, ${boot}));
+  IF EXISTS (SELECT FROM ${move}.links WHERE doubt AND link <> ALL (_links))
+     AND EXISTS (SELECT FROM ${move}.fences WHERE link = ANY (_links) AND NOT authority) THEN
+    RAISE SQLSTATE 'SB425' USING MESSAGE = 'its sequences wait until every shard that it is linked with has been reconciled';
   END IF;
+  PERFORM ${code}.serve_alone(link, ${epoch}) FROM unnest(_links) link;
+  UPDATE ${move}.links SET readmit = ${epoch}, reconciling = true WHERE link = ANY (_links);
 END $switchback$
 
 -- name: resume
