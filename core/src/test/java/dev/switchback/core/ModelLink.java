@@ -55,6 +55,9 @@ final class ModelLink {
     /** The new store has come back empty, and no readmit has begun there. */
     boolean blank;
 
+    /** The new store has ended its readmit, though it may have yet to open. */
+    boolean reconciled;
+
     /** The epoch at which the stores were last reconciled. */
     Epoch inStepAt = Epoch.NONE;
 
@@ -141,7 +144,7 @@ final class ModelLink {
                             suspended,
                             blank,
                             oldRestarted ? epoch : null,
-                            false,
+                            reconciled,
                             isAdmitted(migration) ? null : onDisks,
                             oldFingerprint,
                             oldPredatesSweep,

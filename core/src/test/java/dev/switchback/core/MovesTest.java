@@ -276,6 +276,22 @@ class MovesTest {
         assertThat(move.settle().status().phase()).isEqualTo(Phase.CONTRACTED);
     }
 
+    @Test
+    void alsoWhereARestartedNewServerKeepsItsOtherLinksClosedForThem() {
+        MoveScenario move = MoveScenario.cutOver().approve(MOVE).run(CONTRACT);
+        Command leave = new Command.LeaveOldStore(MOVE);
+        move.kill(move.main.getFirst());
+        move.leave.forEach(move::restart);
+        move.report();
+        assertThat(whileAway(move, leave, List.of(0, 1))).as("unreconciled").isInstanceOf(Outcome.Refused.class);
+
+        move.links().forEach(link -> link.reconciled = true);
+        move.stepAll().report();
+        assertThat(move.links()).noneMatch(link -> link.alone);
+
+        assertThat(whileAway(move, leave, List.of(0, 1))).isInstanceOf(Outcome.Accepted.class);
+    }
+
     private static Outcome whileAway(MoveScenario move, Command command, List<Integer> links) {
         Input.Operate operate = new Input.Operate(move.rules.request(command), null);
         return move.rules.input(

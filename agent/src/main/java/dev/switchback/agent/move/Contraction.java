@@ -9,18 +9,26 @@ import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.Siblings;
 import dev.switchback.stores.api.Standing;
 import dev.switchback.stores.api.StoreException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Lets a link's new store go on alone. Before any link of an old shard does, that shard's tables lose their names, so that nobody can
  * dump stale rows. No record can land there afterwards, so one link takes the step for all of the shard's links that are being served.
  */
 record Contraction(StorePair own, DatasetOrders dataset, LockAttempt attempt) {
+    private static final int LOOKS_AT_OTHERS = 20;
+    private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
+
+    /** An old shard that takes longer to answer is taken for down. */
+    private static final Duration SILENCE = Duration.ofSeconds(5);
 
     /** @param served false after a readmit, and where an agent has stopped half way */
     void run(boolean served) throws InterruptedException {
@@ -48,17 +56,10 @@ record Contraction(StorePair own, DatasetOrders dataset, LockAttempt attempt) {
         List<StorePair> links = new ArrayList<>();
         List<Fences.Notice> notices = new ArrayList<>();
         try {
-            int perShard = dataset.slicing().linksPerShard();
-            int first = own.link() / perShard * perShard;
-            for (int link = first; link < first + perShard; link++) {
+            for (int link : dataset.slicing().linksOfSameOldShard(own.link())) {
                 links.add(link == own.link() ? own : own.ofLink().apply(link));
                 if (served && link < own.link() && !isAlone(links.getLast())) {
-                    throw new StoreException(
-                            StoreException.Kind.NOT_READY,
-                            StoreException.OTHER_LINKS,
-                            "it goes on alone together with the link to "
-                                    + links.getLast().next().name(),
-                            null);
+                    throw goesWith("the link to " + links.getLast().next().name());
                 }
             }
             links.forEach(link -> notices.add(link.next().fences().announce()));
@@ -66,12 +67,52 @@ record Contraction(StorePair own, DatasetOrders dataset, LockAttempt attempt) {
             own.old().side().outlastReaders(attempt);
             List<StorePair> beingServed =
                     links.stream().filter(link -> isServed(link, served)).toList();
+            if (served) {
+                awaitOtherOldShards(beingServed);
+            }
             withdrawUnderHolds(beingServed);
             return beingServed.contains(own) && !ordersOf(own).readmit();
         } finally {
             notices.forEach(Fences.Notice::close);
             links.stream().filter(link -> link.link() != own.link()).forEach(StorePair::retire);
         }
+    }
+
+    /**
+     * A write that lands in another old shard may rest on one of a link that is alone, which no restore could give back. So none goes
+     * ahead of a link that is still being written. One whose old shard is down takes no writes, and may never come.
+     */
+    private void awaitOtherOldShards(List<StorePair> links) throws InterruptedException {
+        List<Integer> unready = noteReady(links);
+        for (int look = 0; look < LOOKS_AT_OTHERS && !unready.isEmpty(); look++) {
+            Thread.sleep(BETWEEN_LOOKS);
+            unready = noteReady(links);
+        }
+        for (int number : unready) {
+            StorePair other = own.ofLink().apply(number);
+            try {
+                if (CompletableFuture.supplyAsync(() -> isServed(other, false), Thread::startVirtualThread)
+                        .orTimeout(SILENCE.toMillis(), TimeUnit.MILLISECONDS)
+                        .exceptionally(_ -> false)
+                        .join()) {
+                    throw goesWith("the link from " + other.old().name());
+                }
+            } finally {
+                other.retire();
+            }
+        }
+    }
+
+    private static List<Integer> noteReady(List<StorePair> links) {
+        return links.stream()
+                .flatMap(link -> link.next().side().siblings().stream())
+                .flatMap(siblings -> siblings.noteReadyToContract().stream())
+                .toList();
+    }
+
+    private static StoreException goesWith(String link) {
+        return new StoreException(
+                StoreException.Kind.NOT_READY, StoreException.OTHER_LINKS, "it goes on alone together with " + link, null);
     }
 
     private void withdrawUnderHolds(List<StorePair> links) throws InterruptedException {

@@ -29,6 +29,9 @@
  * {@link Contraction} renames the old tables and puts views in their place, while it holds the writers of all of that
  * shard's links. Only then does it move the old store's fence on and let the new store serve alone. The old tables are
  * dropped once every link has done so.
+ *
+ * <p>No link takes that step until the old shards of its new server's other links have shut their readers out too, or are
+ * down. A fault can still come between two links, so the new store keeps its rules until the last is alone.
  */
 @NullMarked
 package dev.switchback.agent.move;

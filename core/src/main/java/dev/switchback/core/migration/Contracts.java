@@ -107,7 +107,7 @@ public final class Contracts {
         }
         Predicate<ShardRecord> lost = shard -> isStranded(dataset, shard) || gone.contains(shard.number());
         List<String> names = dataset.namesOf(lost);
-        if (names.isEmpty() || !dataset.shards().stream().allMatch(lost.or(shard -> isDone(dataset, shard)))) {
+        if (names.isEmpty() || !dataset.shards().stream().allMatch(lost.or(shard -> isDone(dataset, shard) || awaitsOthers(dataset, shard)))) {
             return false;
         }
         draft.audit(
@@ -130,6 +130,20 @@ public final class Contracts {
         return dataset.moving()
                 ? shard.alone()
                 : shard.holdsOnly(dataset.running().layoutId());
+    }
+
+    /** A restarted new server opens its links together. This one has all of its records, and may be waiting for one that is lost. */
+    private static boolean awaitsOthers(Dataset dataset, ShardRecord link) {
+        ShardFacts facts = link.seen().facts();
+        MirrorFacts mirror = link.mirror(dataset.running().layoutId());
+        return link.intent().readmits()
+                && facts != null
+                && facts.admitted()
+                && facts.epoch().equals(link.intent().epoch())
+                && facts.move() != null
+                && facts.move().newIsReconciled()
+                && mirror.copied()
+                && mirror.faults().stream().noneMatch(fault -> fault.code().equals("misfits"));
     }
 
     private static boolean isStranded(Dataset dataset, ShardRecord shard) {

@@ -74,6 +74,11 @@ record GateEntry(
                 links);
     }
 
+    /** Whether it is a new store in which some link can lose a commit. The sessions of all its links then end theirs by a seal. */
+    boolean seals() {
+        return !old && links.stream().anyMatch(link -> !link.alone());
+    }
+
     boolean moving() {
         return !links.isEmpty();
     }

@@ -118,13 +118,10 @@ record RoutedDatabase(DatabaseName name, RoutedDatabases.Shared shared) implemen
         }
         List<GateEntry.LinkState> mirrored =
                 links.stream().filter(link -> !link.alone()).toList();
-        String pass = admission.old() || mirrored.isEmpty()
-                ? ""
-                : shared.questions()
-                        .pass(
-                                newShardOf(routes, mirrored.getFirst().link()),
-                                mirrored.getFirst(),
-                                admission.passDigest());
+        GateEntry.LinkState asked = mirrored.isEmpty() ? links.getFirst() : mirrored.getFirst();
+        String pass = admission.seals()
+                ? shared.questions().pass(newShardOf(routes, asked.link()), asked, admission.passDigest())
+                : "";
         return pass == null ? null : new RoutedEntry(name, store.server(), admission, mirrored, pass, shared);
     }
 

@@ -23,6 +23,10 @@ final class RoutedEntry implements Entry {
     private final Neighbourhood neighbours;
     private final GateEntry admission;
     private final List<GateEntry.LinkState> mirrored;
+
+    /** A session sees all of its database, so in an old store it may also meet the unsettled writes of the other links that serve there. */
+    private final List<GateEntry.LinkState> visible;
+
     private final RoutedDatabases.Shared shared;
     private final String unsettledSql;
     private final List<String> seenUnsettled;
@@ -62,9 +66,12 @@ final class RoutedEntry implements Entry {
                         .map(read -> read.of(name))
                         .orElse(null);
         this.mirrored = mirrored;
+        this.visible = admission.links().stream()
+                .filter(link -> mirrored.contains(link) || (admission.old() && link.open() && !link.alone()))
+                .toList();
         this.shared = shared;
         StoreCalls calls = new StoreCalls(dataset);
-        List<Integer> links = mirrored.stream().map(GateEntry.LinkState::link).toList();
+        List<Integer> links = visible.stream().map(GateEntry.LinkState::link).toList();
         this.unsettledSql = calls.unsettled(links);
         this.seenUnsettled = IntStream.rangeClosed(0, admission.namesRows() ? MOST_NAMED_ROWS : -1)
                 .mapToObj(rows -> calls.seenUnsettled(links, rows))
@@ -86,12 +93,12 @@ final class RoutedEntry implements Entry {
 
     @Override
     public Mode mode() {
-        return mirrored.isEmpty() ? Mode.ALONE : admission.old() ? Mode.OLD : Mode.NEW;
+        return admission.seals() ? Mode.NEW : visible.isEmpty() ? Mode.ALONE : Mode.OLD;
     }
 
     @Override
     public boolean isLeftBehind() {
-        return mode() == Mode.OLD && mirrored.stream().noneMatch(GateEntry.LinkState::open);
+        return admission.old() && !mirrored.isEmpty() && mirrored.stream().noneMatch(GateEntry.LinkState::open);
     }
 
     @Override
@@ -128,7 +135,7 @@ final class RoutedEntry implements Entry {
 
     @Override
     public CompletableFuture<?> settle(List<String> notes, boolean holdsNoRow) {
-        return shared.settlements().ofWrites(notes, reads(), holdsNoRow);
+        return shared.settlements().ofWrites(notes, reads(holdsNoRow ? mirrored : visible), holdsNoRow);
     }
 
     @Override
@@ -171,7 +178,7 @@ final class RoutedEntry implements Entry {
 
     @Override
     public CompletableFuture<Boolean> settleReads(boolean insists) {
-        return shared.settlements().ofReads(reads(), insists);
+        return shared.settlements().ofReads(reads(visible), insists);
     }
 
     @Override
@@ -188,8 +195,8 @@ final class RoutedEntry implements Entry {
     }
 
     /** The new store shows nothing that the old one lacks. */
-    private List<SettleRequest> reads() {
-        return mirrored.stream()
+    private List<SettleRequest> reads(List<GateEntry.LinkState> links) {
+        return links.stream()
                 .filter(_ -> admission.old())
                 .map(link -> link.settlingReads(dataset, Objects.requireNonNull(admission.layout())))
                 .toList();

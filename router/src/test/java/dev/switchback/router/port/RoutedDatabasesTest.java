@@ -80,6 +80,23 @@ class RoutedDatabasesTest {
     }
 
     @Test
+    void aSessionSealsUntilTheLastOfItsServersLinksIsAlone() {
+        cluster.links = List.of(servedBy(NEW), servedBy(NEW));
+        assertThat(enter("orders.1of2", false, List.of(1), true, true)).isNull();
+        cluster.answer(new DataReply.Pass(pass));
+
+        assertThat(enter("orders.1of2", false, List.of(1), true, true).mode()).isEqualTo(Entry.Mode.NEW);
+        assertThat(enter("orders.1of2", false, List.of(0, 1), true, true).mode())
+                .isEqualTo(Entry.Mode.ALONE);
+    }
+
+    @Test
+    void aSessionOfOneLinkAsksAboutTheUnsettledWritesOfAllThatServeBesideIt() {
+        assertThat(enter("orders.0of2", true, true, true).unsettledSql()).contains("{0,1}");
+        assertThat(enter("orders.0of2", true, true, false).unsettledSql()).contains("{0}");
+    }
+
+    @Test
     void inAMergesCanaryTheNewStoreIsOpenToItsOwnName() {
         cluster.slicing = FakeCluster.slicing(2).towards(FakeCluster.slicing(1));
         cluster.links = List.of(servedBy(OLD), servedBy(NEW));
@@ -320,6 +337,10 @@ class RoutedDatabasesTest {
     }
 
     private Entry enter(String name, boolean old, boolean... open) {
+        return enter(name, old, List.of(), open);
+    }
+
+    private Entry enter(String name, boolean old, List<Integer> alone, boolean... open) {
         Database database = databases.named(name);
         GateEntry admission = new GateEntry(
                 "gate",
@@ -340,7 +361,7 @@ class RoutedDatabasesTest {
                 0,
                 old ? null : Token.hashOf(pass),
                 IntStream.range(0, open.length)
-                        .mapToObj(link -> new GateEntry.LinkState(link, open[link], false, EPOCHS))
+                        .mapToObj(link -> new GateEntry.LinkState(link, open[link], alone.contains(link), EPOCHS))
                         .toList());
         return database.entered(database.destination(), List.of(Json.text(admission), "{}"));
     }

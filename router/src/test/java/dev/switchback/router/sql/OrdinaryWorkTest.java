@@ -22,37 +22,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OrdinaryWorkTest extends PortFixture {
     private static final String REPORT = "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY";
 
-    @ParameterizedTest
-    @CsvSource({"'', false", "WHERE notes.id < 0, true"})
-    void theSealHearsOfAnUpsertThatMayLockARowAndLeaveIt(String condition, boolean hears) {
-        store.execute("CREATE UNIQUE INDEX ON notes (id)");
-        store.turn("NEW");
-        router.sealCondition = "1 / (current_setting('switchback.may_decline', true) IS DISTINCT FROM 'on')::int = 1";
-        try (RawClient client = client()) {
-            assertThat(client.ask("INSERT INTO notes VALUES (1) ON CONFLICT (id) DO UPDATE SET id = 1 " + condition
-                                    + "; SELECT FROM notes WHERE false")
-                            .contains("E:22012"))
-                    .isEqualTo(hears);
-        }
-    }
-
-    @ParameterizedTest
-    @CsvSource({
-        "UPDATE notes SET id = 2 RETURNING id AS key, true",
-        "SELECT id FROM notes FOR /* now */ UPDATE, false",
-        "WITH n AS (SELECT id FROM notes FOR KEY SHARE) TABLE n, false",
-        "SET LOCAL switchback.only_writes = on; LOCK notes, false",
-        "DO 'BEGIN END', false"
-    })
-    void theSealHearsWhetherTheClientsStatementsOnlyWrite(String sql, boolean onlyWrite) {
-        store.turn("NEW");
-        router.sealCondition = "1 / (current_setting('switchback.only_writes') = 'on')::int = 1";
-        try (RawClient client = client()) {
-            var answer = client.ask("INSERT INTO notes VALUES (1); " + sql);
-            assertThat(answer.contains("E:22012")).as("%s", answer).isNotEqualTo(onlyWrite);
-        }
-    }
-
     @Test
     void aStandbyThatIsAddedToTheAddressEndsNoSession() {
         Destination before = store.at("127.0.0.1");

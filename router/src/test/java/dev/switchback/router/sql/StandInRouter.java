@@ -35,7 +35,6 @@ final class StandInRouter implements Databases, Database, Room, Roster, Neighbou
     volatile String copiesReadSql;
     volatile boolean hasCopy;
     volatile String beforeCommitSql = "SELECT true";
-    volatile String sealCondition = "true";
     volatile Entry.AroundProcedure aroundProcedure;
     volatile Entry.Standbys standbys = new Entry.Standbys(false, "SELECT", 0);
     volatile String outwaitOrphansSql = "SELECT";
@@ -315,7 +314,7 @@ final class StandInRouter implements Databases, Database, Room, Roster, Neighbou
                 calls.add("sealNotifying");
             }
             return "SELECT pg_current_xact_id_if_assigned()::text, repeat('x', " + parcelBytes
-                    + ") WHERE $1::text = 'se' || 'cret' AND " + sealCondition;
+                    + ") WHERE $1::text = 'se' || 'cret'";
         }
 
         @Override

@@ -16,7 +16,8 @@
  *       that nobody has written. A rejected record is held back to the end of the pass, and tried again alone and with
  *       the others. Records that swapped unique values go by way of a null or a spare value.
  *   <li>The authority opens. Rules and transactions span links, so a server opens none of its links until every shard
- *       that it is linked with is up. A rider that cannot land is named, and keeps its link closed.
+ *       that it is linked with is up. Where a rule ties their records, each parcel has taken the other links' unsettled
+ *       ones along. A rider that cannot land is named, and keeps its link closed.
  * </ol>
  *
  * <h2>Writes on a disk from before the move</h2>
@@ -39,6 +40,7 @@
  *
  * <h2>A suspension</h2>
  *
+ * An old shard's links are suspended in one transaction, and begin to catch up together.
  * The old store records the suspension, and only then is a write acknowledged without the new store. Nothing queues up:
  * the old store's version rows tell what was missed. In a {@link CatchUp} the new store becomes a mirror at a later
  * epoch, and the old one posts its writes again. It then sends its higher versions, and last whatever was held back. No

@@ -31,11 +31,6 @@ public final class ClueScan {
     private static final Pattern COMMAND = Pattern.compile(
             "select|insert|update|delete|merge|with|call|copy|explain|lock|notify|set|reset|prepare|deallocate"
                     + "|create|alter|drop|truncate|grant|revoke|comment|analyze|refresh|reindex");
-    /** The statements that lock no table beyond what they read and write, unless a clause says so. */
-    private static final Pattern TAKES_NO_LOCK = Pattern.compile(
-            "select|insert|update|delete|merge|with|values|table|copy|explain|prepare|execute|deallocate|declare|fetch|move|close"
-                    + "|begin|start|commit|end|rollback|abort|savepoint|release|set|reset|show|discard|notify|listen|unlisten");
-
     private static final Pattern BRACKETED_QUERY = Pattern.compile("(?:\\( )*(?:select|with)\\b");
     private static final Pattern NO_TABLES_NAME = Pattern.compile("$|(?:[,.(]|from|using|values|select)(?:$| )");
     private static final Pattern ESCAPE = Pattern.compile("''|\\\\[nrt'\\\\]");
@@ -126,9 +121,6 @@ public final class ClueScan {
     private boolean namesNewObject;
     private boolean awaitsSet;
     private boolean followsExecute;
-    private boolean followsDo;
-    private boolean isInUpsert;
-    private boolean mayBeInLockingClause;
     /** In this statement that word is a right, or a part of a trigger. */
     private boolean hasOtherExecute;
     /** PL/pgSQL would take that word for its own here. Elsewhere it is a name. */
@@ -206,15 +198,6 @@ public final class ClueScan {
     }
 
     private void seeWord(SqlLexer token) {
-        if (isInUpsert && token.is("where")) {
-            clues.noteConditionalUpsert();
-        }
-        if (depth == 0 && mayBeInLockingClause && (token.is("update") || token.is("share"))) {
-            clues.noteLock();
-        }
-        mayBeInLockingClause = token.is("for") || token.is("key");
-        isInUpsert |= followsDo && token.is("update");
-        followsDo = token.is("do");
         changes |= names(token, "pg_temp")
                 || (awaitsSet && names(token, "pg_settings"))
                 || (namesNewObject && (token.is("temp") || token.is("temporary")) && !isVariable(token))
@@ -265,12 +248,7 @@ public final class ClueScan {
 
     private void seeFirst(SqlLexer token) {
         stringsAreCode = depth > 0 ? !token.is("raise") : token.is("do");
-        if (depth == 0
-                && token.kind() == SqlLexer.Kind.WORD
-                && !TAKES_NO_LOCK.matcher(token.lowerCase()).matches()) {
-            clues.noteLock();
-        }
-        namesNewObject = isInUpsert = false;
+        namesNewObject = false;
         admitsExecute = true;
         hasOtherExecute = token.is("create") || token.is("alter") || token.is("grant") || token.is("revoke");
         routine.spellsCommand |= depth > 1

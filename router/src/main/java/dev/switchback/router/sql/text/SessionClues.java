@@ -34,8 +34,6 @@ public final class SessionClues {
     private boolean untraceable;
     private boolean hasSeed;
     private boolean notifies;
-    private boolean hasConditionalUpsert;
-    private boolean mayLock;
     private boolean hasUnnamedCall;
     private boolean hasDynamicSql;
     private boolean fetchesByNumber;
@@ -92,24 +90,6 @@ public final class SessionClues {
 
     void noteNotify() {
         notifies = true;
-    }
-
-    /** Such a statement locks a row that it may then leave as it is, and the server keeps no sign of that. */
-    public boolean hasConditionalUpsert() {
-        return hasConditionalUpsert;
-    }
-
-    void noteConditionalUpsert() {
-        hasConditionalUpsert = true;
-    }
-
-    /** Whether one of its own statements may lock a row or a table that it does not write. */
-    public boolean mayLock() {
-        return mayLock;
-    }
-
-    void noteLock() {
-        mayLock = true;
     }
 
     void noteSeed() {

@@ -29,12 +29,6 @@ final class Holder {
     private static final String SET_ROLE = "SELECT pg_catalog.set_config('role', $1, false)";
     private static final String TRANSACTION_ID = "SELECT pg_catalog.pg_current_xact_id()::pg_catalog.text";
 
-    /** The store then takes the transaction to have locked more than it wrote, should a commit be lost. */
-    private static final String ONLY_WRITES = "SET LOCAL switchback.only_writes = on";
-
-    private static final String MAY_HAVE_LOCKED = "SET LOCAL switchback.only_writes = off";
-    private static final String MAY_DECLINE_ROWS = "SET LOCAL switchback.may_decline = on";
-
     private static final String FATE = "SELECT pg_catalog.pg_xact_status($1::pg_catalog.text::pg_catalog.xid8)";
     private static final int FATE_LOOKS = 40;
     private static final Duration BETWEEN_FATE_LOOKS = Duration.ofMillis(50);
@@ -70,11 +64,6 @@ final class Holder {
 
     private void seal(DeferredTriggers deferred) {
         deferred.fire();
-        if (transaction.work.mayHave(Effect.DECLINED_ROW)) {
-            server.run(MAY_DECLINE_ROWS);
-        }
-        // Either way, since the client could make that setting too.
-        server.run(transaction.work.mayHave(Effect.LOCK) ? MAY_HAVE_LOCKED : ONLY_WRITES);
         Answer seal = askForSeal();
         ending.afterStatements(() -> {
             Diagnostic violation = deferred.failure();

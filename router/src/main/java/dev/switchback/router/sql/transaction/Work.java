@@ -28,11 +28,7 @@ public final class Work {
         MORE_THAN_QUERIES,
         SESSION_CHANGE,
         /** Its session's own SQL has had a NOTIFY. */
-        NOTIFICATION,
-        /** See {@link SessionClues#hasConditionalUpsert}. */
-        DECLINED_ROW,
-        /** See {@link SessionClues#mayLock}. */
-        LOCK
+        NOTIFICATION
     }
 
     /** What the store has yet to be asked about. */
@@ -66,8 +62,6 @@ public final class Work {
         noteIf(kind != Kind.READ || statement.callsFunction(), Effect.MORE_THAN_QUERIES);
         noteIf(changesSession, Effect.SESSION_CHANGE);
         noteIf(clues.notifies(), Effect.NOTIFICATION);
-        noteIf(clues.hasConditionalUpsert(), Effect.DECLINED_ROW);
-        noteIf(clues.mayLock() || kind == Kind.OTHER, Effect.LOCK);
         if (kind.mayTouchRows()) {
             boolean takesSnapshot =
                     kind.takesSnapshot() || kind == Kind.COPY || (kind == Kind.OTHER && statement.callsFunction());

@@ -71,6 +71,9 @@ public interface Siblings {
     /** In the old store: whether contract has yet to take their names away, which no link may go on alone before. */
     boolean tablesHaveTheirNames();
 
+    /** In the new store: notes that this link's old shard has nothing against contract. Gives the server's links that have yet to say so. */
+    List<Integer> noteReadyToContract();
+
     /** In the old store: fails while any link may lack a record. */
     void requireAllReconciled();
 }

@@ -38,6 +38,7 @@ final class HeldSession implements AutoCloseable {
         this.connection = connection;
         run("BEGIN; SET LOCAL switchback.port = on; SET LOCAL switchback.dataset = " + Fixtures.DATASET);
         run("LOCK %s.gate IN ROW EXCLUSIVE MODE".formatted(store.texts(GATE).getFirst()));
+        run("SET LOCAL switchback.at_gate = on");
     }
 
     HeldSession run(String sql) throws SQLException {

@@ -146,7 +146,7 @@ class PreparingTest {
                             Names.of(Fixtures.DATASET)
                                     .template()
                                     .fill(
-                                            "SELECT nextval(${code}.slot(0)), setval(${code}.slot(1), ${code}.slot_entry(4000000000000, 0, false))")));
+                                            "SELECT nextval(${code}.slot(0)), setval(${code}.slot(1), ${code}.slot_entry(4000000000000, 0))")));
 
             Rig.served(rig.verify().cutOver().wrapped("UPDATE notes SET body = body || ' still'"));
             assertThat(rig.old.texts("SELECT body FROM notes")).containsExactly("later still");

@@ -337,7 +337,7 @@ class SealTest {
     @Test
     void aSlotThatNamesNoTransactionIsResolvedAsALostOne() throws SQLException {
         commit("UPDATE accounts SET balance = 5 WHERE id = 1");
-        next.texts(NAMES.fill("SELECT setval(${code}.slot(1), ${code}.slot_entry(4294967299, 0, false))"));
+        next.texts(NAMES.fill("SELECT setval(${code}.slot(1), ${code}.slot_entry(4294967299, 0))"));
 
         Unfinished left = seals.look().transactions().getFirst();
         assertThat(left.state()).isEqualTo(State.LOST);

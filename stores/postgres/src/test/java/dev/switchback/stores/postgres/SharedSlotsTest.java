@@ -136,11 +136,11 @@ class SharedSlotsTest {
             assertThat(statesOfLinks().getLast()).containsExactly(Seals.State.PREPARED);
 
             next.alter(NAMES.fill("""
-                    DROP FUNCTION ${code}.with_unfinished, ${code}.unfinished;
+                    DROP FUNCTION ${code}.unended_in, ${code}.unfinished;
                     CREATE FUNCTION ${code}.unfinished(integer) RETURNS TABLE (run bigint, xid bigint, state text, millis bigint, slot integer)
                     LANGUAGE sql AS 'SELECT run, xid, state, millis, slot FROM ${code}.in_flight(ARRAY[$1])'"""));
             assertThat(statesOfLinks())
-                    .as("by the functions of 0.6")
+                    .as("by the functions of 0.7")
                     .containsExactly(List.of(Seals.State.LOST), List.of(Seals.State.PREPARED));
             prepared.end(prepared.land());
         }
@@ -155,28 +155,22 @@ class SharedSlotsTest {
     }
 
     @Test
-    void aLostCommitHoldsUpItsLinkAndWhoeverMayHaveWaitedForIt() throws SQLException {
+    void aLostCommitHoldsUpTheSqlOfEveryLink() throws SQLException {
         cutOver("");
         rig.lose("UPDATE people SET n = 1 WHERE id = 2");
-
-        write("UPDATE people SET n = 5 WHERE id = 1; INSERT INTO people VALUES (3)");
-        write("DELETE FROM people WHERE id = 3");
         assertThat(seals(1).look().heldUpBy()).isEmpty();
+
         assertHeldUp("INSERT INTO people VALUES (4)");
-        for (String waiting : List.of(
-                "SELECT FROM people WHERE id = 2 FOR UPDATE",
-                "SELECT pg_advisory_xact_lock(7)",
-                "LOCK pets IN SHARE MODE")) {
-            assertHeldUp(waiting + "; UPDATE people SET n = 6 WHERE id = 1");
-        }
+        assertHeldUp("UPDATE people SET n = 6 WHERE id = 1");
         assertThat(seals(1).look().heldUpBy()).hasValue(0);
 
         rig.startAgent().awaitUntil(() -> seals(0).look().transactions().isEmpty());
+        write("UPDATE people SET n = 5 WHERE id = 1");
         assertThat(next.texts("SELECT n FROM people ORDER BY id")).containsExactly("5", "1");
     }
 
     @Test
-    void oneThatHadLockedMoreThanItWroteHoldsUpAllButRoutedWrites() throws SQLException {
+    void butNoRoutedWriteOfAnother() throws SQLException {
         cutOver("");
         rig.lose("SELECT FROM people WHERE id = 1 FOR UPDATE; UPDATE people SET n = 1 WHERE id = 1");
         refuseToDecide(rig.oldShards.getLast());
@@ -190,43 +184,44 @@ class SharedSlotsTest {
         rig.awaitWaiting(" commit");
     }
 
+    /** No sign on the server tells these from a plain write or read. */
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "SET LOCAL switchback.may_decline = on; INSERT INTO people VALUES (#) ON CONFLICT (id) DO UPDATE SET n = 9 WHERE false",
-                "SELECT touch(#)",
-                "UPDATE people SET n = -1 WHERE id = #"
+                "INSERT INTO people VALUES (1) ON CONFLICT (id) DO UPDATE SET n = 9 WHERE false",
+                "SELECT * FROM grab(1)"
             })
-    void aRowThatIsLockedAndThenNotWrittenCountsAsLocked(String declining) throws SQLException {
-        cutOver("""
-                CREATE FUNCTION judge() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN IF NEW.n < 0 THEN RETURN %s; END IF; RETURN NEW; END';
-                CREATE TRIGGER judge BEFORE UPDATE ON people FOR EACH ROW EXECUTE FUNCTION judge()""".formatted(declining.startsWith("UPDATE") ? "NULL" : "OLD"));
-        if (declining.contains("touch")) {
-            next.alter("""
-                    CREATE FUNCTION touch(int) RETURNS void LANGUAGE sql
-                    AS 'INSERT INTO people VALUES ($1) ON CONFLICT (id) DO UPDATE SET n = 9 WHERE false'""");
-        }
-        rig.lose("UPDATE people SET n = 1 WHERE id = 2");
-        assertHeldUp(declining.replace("#", "2") + "; UPDATE people SET n = 6 WHERE id = 1");
-        if (declining.startsWith("SET")) {
-            write("UPDATE people SET n = 6 WHERE id = 1");
-        }
+    void nobodyPassesARowThatALostCommitHadLockedAndNotWritten(String locking) throws SQLException {
+        cutOver("");
+        next.alter("""
+                CREATE FUNCTION grab(int) RETURNS TABLE (n int) LANGUAGE sql STABLE AS 'SELECT n FROM people WHERE id = $1 FOR UPDATE'""");
 
-        rig.startAgent().awaitUntil(() -> seals(0).look().transactions().isEmpty());
-        rig.stopAgent();
-        rig.lose(declining.replace("#", "1") + "; UPDATE people SET n = 2 WHERE id = 2");
+        // As the router of release 0.7 vouches for both.
+        rig.lose("SET LOCAL switchback.only_writes = on; " + locking + "; UPDATE people SET n = 2 WHERE id = 2");
+
         assertHeldUp("UPDATE people SET n = 7 WHERE id = 1");
     }
 
     @Test
-    void nobodyTakesItsUniqueValueOrDeletesWhatItRefersTo() throws SQLException {
-        cutOver("ALTER TABLE people ADD UNIQUE (mail), ADD FOREIGN KEY (boss) REFERENCES people ON DELETE CASCADE");
-        rig.lose("UPDATE people SET mail = 'taken' WHERE id = 2");
+    void noRoutedWriteTakesItsUniqueValue() throws SQLException {
+        cutOver("ALTER TABLE people ADD UNIQUE (mail)");
+        rig.lose("UPDATE people SET mail = 'taken' WHERE id = 1");
 
-        assertHeldUp("UPDATE people SET mail = 'taken' WHERE id = 1");
-        assertHeldUp("INSERT INTO people VALUES (3, 'taken')");
-        assertHeldUp("DELETE FROM people WHERE id = 1");
-        write("UPDATE people SET n = 5 WHERE id = 1");
+        route(Kind.PATCH, "2", "{\"n\": 5}");
+        assertThatThrownBy(() -> route(Kind.PATCH, "2", "{\"mail\": \"taken\"}")).hasMessageContaining("in doubt");
+        assertThatThrownBy(() -> route(Kind.PUT, "4", "{\"mail\": \"taken\"}")).hasMessageContaining("in doubt");
+    }
+
+    @Test
+    void orDeletesWhatItRefersTo() throws SQLException {
+        cutOver("ALTER TABLE people ADD FOREIGN KEY (boss) REFERENCES people ON DELETE CASCADE");
+        rig.lose("UPDATE people SET n = 1 WHERE id = 1");
+
+        assertThatThrownBy(() -> route(Kind.DELETE, "2", null)).hasMessageContaining("in doubt");
+    }
+
+    private void route(Kind kind, String id, String body) {
+        rig.holding().write(List.of(rig.operation(kind, List.of(id), body)), Duration.ofSeconds(20));
     }
 
     @Test
@@ -301,7 +296,7 @@ class SharedSlotsTest {
         write("UPDATE people SET n = 4 WHERE id = 1");
         rig.lose("UPDATE people SET n = 2 WHERE id = 2");
         for (int n = 0; n < 20; n++) {
-            write("UPDATE people SET n = 5 WHERE id = 1");
+            assertHeldUp("UPDATE people SET n = 5 WHERE id = 1");
         }
         assertThat(hasOrphan(0)).isTrue();
         assertHeldUp("INSERT INTO people VALUES (4)");

@@ -3,6 +3,7 @@ package dev.switchback.stores.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.Json;
+import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.spec.Placement;
 import dev.switchback.stores.api.Standing;
 import dev.switchback.stores.postgres.sql.Names;
@@ -11,6 +12,7 @@ import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An old shard that is being split in two is restored. Its transactions and its rules span both links. */
@@ -61,6 +63,53 @@ class SplitRestoreTest {
             assertThat(rig.old.texts(ROWS)).containsExactly(accounts + " " + accounts);
             assertThat(rig.next.getLast().texts(ROWS)).containsExactly(half);
             assertThat(rig.verify().faults()).isEmpty();
+        }
+    }
+
+    /** The larger one goes by a deposit. */
+    @ParameterizedTest
+    @CsvSource({"4, false", "4, true", "4400, false"})
+    void soDoesOneThatGaveUpTheUniqueValueWhichAnotherLinkTook(int accounts, boolean routed) throws SQLException {
+        try (MoveRig rig = split(accounts)) {
+            rig.old.write("UPDATE accounts SET mail = 'ann' WHERE id = 1");
+            rig.awaitEntries(0);
+            Database.Backup backup = rig.backUp(rig.old);
+            Database.Backup untouched = rig.backUp(rig.next.getLast());
+            String owner = "SELECT id FROM accounts WHERE mail = 'ann'";
+            try (Connection jam = rig.next.getLast().connectOwner()) {
+                Database.execute(
+                        jam,
+                        Names.of(Fixtures.DATASET)
+                                .template()
+                                .fill("BEGIN; LOCK accounts, ${move}.deposits IN SHARE MODE"));
+                rig.old.write("UPDATE accounts SET mail = NULL, balance = 1 WHERE id % 2 = 1");
+                if (routed) {
+                    Rig.served(rig.send(Operation.Kind.PATCH, "2", "{\"mail\": \"ann\"}"));
+                } else {
+                    rig.old.write("UPDATE accounts SET mail = 'ann' WHERE id = 2");
+                }
+                rig.awaitUntil(() -> shows(rig.next.getFirst(), owner, "2"));
+                rig.stopAgent();
+                backup.restore();
+            }
+            untouched.restore();
+
+            rig.startAgent().readmit().awaitRoutes();
+
+            assertThat(rig.old.texts(owner)).containsExactly("2");
+            assertThat(rig.old.texts(ROWS)).containsExactly(accounts + " " + accounts / 2);
+        }
+    }
+
+    @Test
+    void bothLinksAreSuspendedInOneTransaction() throws SQLException {
+        try (MoveRig rig = split(4)) {
+            rig.suspend();
+
+            assertThat(rig.old.texts(Names.of(Fixtures.DATASET)
+                            .template()
+                            .fill("SELECT count(DISTINCT xmin::text) FROM ${move}.fences WHERE alone")))
+                    .containsExactly("1");
         }
     }
 

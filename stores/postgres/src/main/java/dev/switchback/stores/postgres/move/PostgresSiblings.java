@@ -184,6 +184,14 @@ record PostgresSiblings(LinkCalls calls) implements Siblings {
     }
 
     @Override
+    public List<Integer> noteReadyToContract() {
+        return Errors.unlessUndefined(
+                true,
+                () -> calls.call("SELECT ${code}.note_ready_to_contract(?)", row -> row.getInt(1), calls.link()),
+                List::of);
+    }
+
+    @Override
     public void requireAllReconciled() {
         calls.run("require_no_doubt()");
     }

@@ -75,7 +75,7 @@ BEGIN
                  FROM (SELECT DISTINCT ${keyNames} FROM ${move}.outbox WHERE link = _link ORDER BY ${keyNames}) k)
     SELECT key, NULL::${code}.key[] AS riders FROM own
     UNION ALL
-    SELECT (SELECT key FROM own LIMIT 1), ${code}.backlog_of_others(_link) WHERE ${code}.spans_links(_link, '0');
+    SELECT (SELECT key FROM own LIMIT 1), ${code}.backlog_of_others(_link) WHERE ${code}.spans_links(_link, '0') OR ${code}.may_rest_on_others(_link);
   SELECT ${code}.stamp_of(_link), pg_current_snapshot() INTO stamp, snapshot;
 END $switchback$;
 

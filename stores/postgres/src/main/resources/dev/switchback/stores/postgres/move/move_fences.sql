@@ -6,6 +6,11 @@ CREATE VIEW ${code}.running AS SELECT token FROM ${state}.boot WHERE started_at 
 
 CREATE VIEW ${code}.valid_fences AS SELECT * FROM ${move}.fences WHERE ${fenceIsValid};
 
+CREATE FUNCTION ${code}.has_mirrored_link() RETURNS boolean LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  RETURN EXISTS (SELECT FROM ${move}.fences WHERE NOT alone);
+END $switchback$;
+
 -- Routed traffic reads its fences row by row, so this only turns away a call that is still running replaced functions.
 CREATE FUNCTION ${code}.epochs() RETURNS bigint[] LANGUAGE plpgsql STABLE AS $switchback$
 BEGIN
@@ -242,7 +247,7 @@ BEGIN
   END IF;
   _fit := ARRAY(SELECT link FROM unnest(_fit) link WHERE ${isOld} OR ${code}.holds_every_record(link));
   -- Its keys and unique rules span the links. They would refuse what another is still sending, or pass a write that clashes with it.
-  IF _occasion = 'READMIT' OR _occasion = 'CONTRACT' AND EXISTS (TABLE ${code}.late_keys) THEN
+  IF _occasion <> 'HANDOFF' THEN
     PERFORM ${code}.refuse_for_other_links() FROM ${move}.links WHERE doubt AND link <> ANY (_fit);
   END IF;
   IF _occasion = 'CONTRACT' AND NOT _fit @> _links THEN
@@ -265,6 +270,8 @@ BEGIN
   -- The old store may be behind by then, so it must never be the mirror again.
   IF _occasion = 'CONTRACT' THEN
     PERFORM ${code}.serve_alone(link, _epochs[link * ${buckets} + 1]) FROM unnest(_opened) link;
+    -- The other links' sessions seal until the last one is alone.
+    PERFORM ${code}.turn_gate();
   ELSIF ${isOld} THEN
     UPDATE ${move}.refreshes SET unsure = false WHERE unsure;
   END IF;
@@ -292,6 +299,17 @@ BEGIN
     -- A session that names this store has entered it even if it was closed.
     PERFORM ${code}.note_unreported(_link), ${code}.serve_alone(_link, _epoch), ${code}.turn_gate();
   END IF;
+END $switchback$;
+
+-- In the new store: the links whose old shard has shut its readers out, and has nothing else against contract. If this is lost they say so again.
+CREATE TABLE ${code}.ready_to_contract (link integer PRIMARY KEY);
+
+-- Gives the server's links that have yet to get so far.
+CREATE FUNCTION ${code}.note_ready_to_contract(_link integer) RETURNS SETOF integer LANGUAGE plpgsql AS $switchback$
+BEGIN
+  PERFORM pg_advisory_xact_lock_shared(${structureLock});
+  INSERT INTO ${code}.ready_to_contract VALUES (_link) ON CONFLICT DO NOTHING;
+  RETURN QUERY SELECT link FROM ${move}.fences WHERE NOT alone EXCEPT TABLE ${code}.ready_to_contract ORDER BY 1;
 END $switchback$;
 
 CREATE FUNCTION ${code}.contract_links(_wait_ms integer, _epochs bigint[]) RETURNS void LANGUAGE plpgsql AS $switchback$

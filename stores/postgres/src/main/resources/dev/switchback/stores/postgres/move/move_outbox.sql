@@ -254,6 +254,7 @@ DECLARE
   _places integer[];
   _whole record;
   _oldest xid8;
+  _rests boolean;
   _spans_links boolean;
   _stamp bigint;
 BEGIN
@@ -285,7 +286,8 @@ BEGIN
   END IF;
   more := cardinality(_keys) = _limit;
   owes_ceilings := CASE WHEN ${hasSequences} THEN ${code}.owes_ceilings(_link, _keys <> '{}') END;
-  _spans_links := _keys <> '{}' AND ${linksPerShard} > 1 AND ${code}.spans_links(_link, _oldest);
+  _rests := _keys <> '{}' AND ${linksPerShard} > 1 AND ${code}.may_rest_on_others(_link);
+  _spans_links := _rests OR _keys <> '{}' AND ${linksPerShard} > 1 AND ${code}.spans_links(_link, _oldest);
   IF ${isOld} AND _keys <> '{}' AND NOT (more OR _spans_links) THEN
     parcel := ${code}.with_other_moves(_link, ${code}.pack_at_once(_link, _keys));
     IF (parcel).size IS NOT NULL THEN
@@ -310,7 +312,7 @@ BEGIN
     FROM (SELECT ROW(${keyOfK})::${code}.key AS key, min(k.ordinality) AS place FROM unnest(${code}.keys_of(_first)) WITH ORDINALITY k
           WHERE EXISTS (SELECT FROM ${move}.outbox t WHERE link = _link AND ${versionMatches} OFFSET 0) GROUP BY 1) unsettled;
     _fitting := coalesce(${code}.parcelful(_awaited), cardinality(_awaited), 0);
-    _whole := ${code}.whole_transactions(_link, _awaited[:_fitting] || _keys, _fitting);
+    _whole := ${code}.whole_transactions(_link, _awaited[:_fitting] || _keys, _fitting, _rests);
     held := CASE WHEN _whole._bulk
                  THEN ARRAY(SELECT k.ordinality - 1 FROM unnest(${code}.keys_of(_first)) WITH ORDINALITY k
                             WHERE ROW(${keyOfK})::${code}.key = ANY (_whole._held)) END;

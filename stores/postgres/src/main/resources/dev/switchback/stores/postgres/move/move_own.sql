@@ -141,7 +141,7 @@ SELECT CASE WHEN f.authority AND ${fenceIsValid} THEN f.epoch END AS epoch,
 FROM ${move}.fences f, ${state}.state WHERE f.slice = ${sliceOfK} AND generation = ${generation}
 
 -- name: after_write
-  -- An authority's stamp is its epoch. A record that a transaction ties to others must travel with them.
+  -- An authority's stamp is its epoch. A record that a transaction or a rule ties to others must travel with them.
   IF _answer.mark IS NOT NULL THEN
     DECLARE
       _link integer := ${sliceOfK} / ${buckets};
@@ -164,7 +164,8 @@ FROM ${move}.fences f, ${state}.state WHERE f.slice = ${sliceOfK} AND generation
           CASE WHEN current_setting('switchback.captured', true) = 'on' THEN pg_current_xact_id()::text::bigint ELSE 0 END)
         RETURNING NOT EXISTS (SELECT FROM ${move}.outbox t
           WHERE t.link = _link AND ${versionMatches} AND t.xid + 0 <> 0) INTO _apart;
-        IF _apart AND current_setting('switchback.captured', true) IS DISTINCT FROM 'on' THEN
+        IF _apart AND current_setting('switchback.captured', true) IS DISTINCT FROM 'on'
+           AND NOT (${linksPerShard} > 1 AND ${code}.has_rule_across_links(NULL, false)) THEN
           _answer.parcel := ${code}.pack_own(k, _after, ${rowsAreRecords} AND _stored);
         ELSE
           _ignored := ${code}.forget_added(ARRAY[k]);
@@ -185,4 +186,7 @@ FROM ${move}.fences f, ${state}.state WHERE f.slice = ${sliceOfK} AND generation
         _ignored := ${code}.post(ARRAY[k], true);
       END IF;
     END;
+  ELSIF NOT ${isOld} THEN
+    -- Its triggers may write a link that is still mirrored.
+    _ignored := ${code}.hold_written(ARRAY[k]);
   END IF;

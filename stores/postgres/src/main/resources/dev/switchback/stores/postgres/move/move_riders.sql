@@ -110,6 +110,25 @@ BEGIN
       LATERAL (SELECT FROM ${move}.outbox WHERE xid = own.xid AND xid <> 0 AND link <> _link LIMIT 1) other);
 END $switchback$;
 
+-- Up to _most of the other links' unsettled records, but for those that ride with the deposit of that snapshot.
+CREATE FUNCTION ${code}.keys_of_others(_link integer, _deposited pg_snapshot, _most integer) RETURNS ${code}.key[]
+LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  RETURN ARRAY(
+    SELECT ROW(${keyOfK})::${code}.key
+    FROM (SELECT link AS id, ${code}.oldest_poster(link) AS oldest FROM ${move}.links WHERE link <> _link OFFSET 0) l,
+      LATERAL (SELECT * FROM ${move}.outbox WHERE link + 0 = l.id AND poster >= l.oldest ORDER BY poster OFFSET 0) k
+    WHERE pg_visible_in_snapshot(k.poster, _deposited) IS NOT TRUE LIMIT _most);
+END $switchback$;
+
+-- Whether a write of this link may have taken a unique value that another's unsettled write gave up, or refer to a row that one made.
+-- The old store could not take it back without that, so the others' backlog rides along.
+CREATE FUNCTION ${code}.may_rest_on_others(_link integer) RETURNS boolean LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  RETURN CASE WHEN ${linksPerShard} > 1 AND ${code}.keys_of_others(_link, NULL, 1) <> '{}'
+              THEN ${code}.has_rule_across_links(NULL, false) ELSE false END;
+END $switchback$;
+
 -- The old store could not take back a record whose rows hold more than it tells.
 CREATE FUNCTION ${code}.pack_fit(_link integer, _keys ${code}.key[]) RETURNS ${code}.parcel LANGUAGE plpgsql STABLE AS $switchback$
 DECLARE

@@ -25,41 +25,50 @@ BEGIN
       AND c.relnamespace::regnamespace::text ~ '^"?switchbackgate_');
 END $switchback$;
 
+-- A procedure that runs in no block could commit by itself. The port's blocks hold the gate.
+-- It also says so, which spares a look at every lock of the server's.
+CREATE FUNCTION ${code}.require_block() RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  IF ${code}.is_port() AND current_setting('switchback.at_gate', true) IS DISTINCT FROM 'on' AND NOT ${code}.holds_gate() THEN
+    PERFORM ${code}.refuse_unsealed();
+  END IF;
+END $switchback$;
+
 -- A held cursor is run at commit, which SET CONSTRAINTS cannot bring forward as it would a deferred trigger. Only the seal closes it.
 CREATE FUNCTION ${code}.guard_commit() RETURNS void LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _ignored text;
 BEGIN
   IF NOT EXISTS (SELECT FROM pg_cursors WHERE name = ${guard}) THEN
-    -- A procedure that runs in no block could close the cursor and commit. The port's blocks hold the gate.
-    -- It also says so, which spares a look at every lock of the server's.
-    IF ${code}.is_port() AND current_setting('switchback.at_gate', true) IS DISTINCT FROM 'on' AND NOT ${code}.holds_gate() THEN
-      PERFORM ${code}.refuse_unsealed();
-    END IF;
+    _ignored := ${code}.require_block();
     EXECUTE format('DECLARE %I CURSOR WITH HOLD FOR SELECT %s.refuse_unsealed()', ${guard}, ${codeName});
   END IF;
 END $switchback$;
 
--- Notes the keys for the seal.
+-- Notes the keys for the seal. A link that serves alone keeps to the rules while any other of the server's can lose a commit.
 CREATE FUNCTION ${code}.hold_written(_keys ${code}.key[]) RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
   _link integer;
+  _is_alone boolean;
   _ignored text;
 BEGIN
   IF current_setting(${sealedIn}, true) <> '' THEN
     RAISE feature_not_supported USING MESSAGE = 'switchback: a record was written after the transaction was sealed';
   END IF;
-  FOR _link IN
-    WITH mirrored AS (
-      SELECT f.link, k.* FROM unnest(_keys) k,
-        LATERAL (SELECT link FROM ${move}.fences WHERE slice = ${sliceOfK} AND NOT alone OFFSET 0) f),
+  FOR _link, _is_alone IN
+    WITH written AS (
+      SELECT f.link, f.alone, k.* FROM unnest(_keys) k,
+        LATERAL (SELECT link, alone FROM ${move}.fences WHERE slice = ${sliceOfK} OFFSET 0) f
+      WHERE NOT f.alone OR (SELECT ${code}.has_mirrored_link())),
     noted AS (
-      INSERT INTO ${code}.steps SELECT pg_current_xact_id()::text::bigint, 0, ${keyNames}, false FROM mirrored
+      INSERT INTO ${code}.steps SELECT pg_current_xact_id()::text::bigint, 0, ${keyNames}, false FROM written
       ON CONFLICT DO NOTHING)
-    SELECT DISTINCT link FROM mirrored
+    SELECT DISTINCT link, alone FROM written
   LOOP
     _ignored := ${code}.keep_to_link(_link);
   END LOOP;
   IF _link IS NOT NULL AND coalesce(current_setting(${held}, true), '') = '' THEN
-    _ignored := ${code}.guard_commit();
+    _ignored := CASE WHEN _is_alone THEN ${code}.require_block() ELSE ${code}.guard_commit() END;
   END IF;
 END $switchback$;
 
@@ -145,37 +154,24 @@ END $switchback$;
 
 -- Whether its locks tell of a change that the old store's records could not bring back. What it has dropped is no
 -- longer in the catalog, and where all of a database moves it can only have been temporary. That is lost with the session anyway.
--- is_apart says that it has locked no more than it wrote. A look at pg_locks stops all of the server's sessions from taking locks,
--- so an everyday commit does without.
-CREATE FUNCTION ${code}.survey_locks(_asks_if_apart boolean, OUT wrote_own_tables boolean, OUT is_apart boolean)
-LANGUAGE plpgsql AS $switchback$
+-- A look at pg_locks stops all of the server's sessions from taking locks, so an everyday commit does without.
+CREATE FUNCTION ${code}.has_written_own_tables() RETURNS boolean LANGUAGE plpgsql AS $switchback$
 BEGIN
   IF NOT ${code}.may_have_written_others() THEN
-    wrote_own_tables := false;
-    is_apart := _asks_if_apart AND NOT ${code}.may_have_declined() AND ${code}.has_only_written();
-    IF is_apart IS NOT NULL THEN
-      RETURN;
-    END IF;
+    RETURN false;
   END IF;
-  SELECT bool_or(
+  RETURN EXISTS (
+    SELECT FROM pg_locks l LEFT JOIN LATERAL (SELECT * FROM pg_class WHERE oid = l.relation OFFSET 0) c ON true
+    WHERE l.pid = pg_backend_pid() AND l.locktype IN ('relation', 'object')
       -- A session's first temporary table empties the schema that an earlier session left, and locks it for that.
-      (l.classid, l.objid) IS DISTINCT FROM ('pg_namespace'::regclass::oid, pg_my_temp_schema())
+      AND (l.classid, l.objid) IS DISTINCT FROM ('pg_namespace'::regclass::oid, pg_my_temp_schema())
       AND (l.mode = 'AccessExclusiveLock' OR l.mode IN ('RowExclusiveLock', 'ExclusiveLock') AND c.relkind IN ('r', 'f', 'm'))
       -- TRUNCATE locks these with their table. Any other cause is a change that a group refuses.
       AND (${isGroup} AND c.relkind IN ('i', 't', 'S')) IS NOT TRUE
       AND (c.oid IS NULL AND NOT ${movesWhole} OR c.oid = 'pg_largeobject'::regclass
            OR c.relpersistence <> 't'
              AND c.relnamespace::regnamespace::text !~ '^(pg_catalog$|"?switchback(fn|old|new|ix|mv|gate)?_)'
-              AND coalesce(pg_partition_root(c.oid), c.oid) <> ALL (${tables}))) IS TRUE,
-    bool_or(${code}.is_explicit(l.mode) AND ${isApplications}) IS NOT TRUE AND NOT ${code}.may_have_declined()
-  INTO wrote_own_tables, is_apart
-  FROM pg_locks l LEFT JOIN LATERAL (SELECT * FROM pg_class WHERE oid = l.relation OFFSET 0) c ON true
-  WHERE l.pid = pg_backend_pid() AND l.locktype IN ('relation', 'object') AND l.mode <> 'AccessShareLock';
-END $switchback$;
-
-CREATE FUNCTION ${code}.has_written_own_tables() RETURNS boolean LANGUAGE plpgsql AS $switchback$
-BEGIN
-  RETURN (${code}.survey_locks(false)).wrote_own_tables;
+             AND coalesce(pg_partition_root(c.oid), c.oid) <> ALL (${tables})));
 END $switchback$;
 
 -- A held commit that is lost is rolled forward, which would drop its other writes. A serializable one may fail at its
@@ -216,8 +212,7 @@ END $switchback$;
 
 -- The end of every seal. If it fails once the slot is taken, the link waits for the resolver. Only the journal's place comes
 -- later, since a mark may pass any place but one whose slot its drain has seen.
-CREATE FUNCTION ${code}.seal_packed(_link integer, _packed ${code}.parcel, _steps ${code}.step[], _prepares boolean,
-                                    _is_apart boolean, _gaps bigint)
+CREATE FUNCTION ${code}.seal_packed(_link integer, _packed ${code}.parcel, _steps ${code}.step[], _prepares boolean, _gaps bigint)
 RETURNS ${code}.sealing LANGUAGE plpgsql AS $switchback$
 DECLARE
   _run bigint := (SELECT admitted_at FROM ${move}.links WHERE link = _link);
@@ -238,7 +233,7 @@ DECLARE
     CASE WHEN current_setting('synchronous_commit') = 'off' THEN set_config('synchronous_commit', 'on', true) END,
     -- It frees the rows of a holder that is paused or cut off, once the landing has had its time.
     set_config('idle_in_transaction_session_timeout', _hold_millis::text, true),
-    ${code}.take_slot(_link, CASE WHEN _prepares THEN -_xid ELSE _xid END, _is_apart, _gaps));
+    ${code}.take_slot(_link, CASE WHEN _prepares THEN -_xid ELSE _xid END, _gaps));
   _place bigint := ${code}.count_up(${placesName}, _packed.size);
 BEGIN
   IF _innermost IS NULL THEN
@@ -263,7 +258,6 @@ DECLARE
   _packed ${code}.parcel;
   _taken ${code}.taken_steps;
   _wrote_own_tables boolean := false;
-  _is_apart boolean := true;
   _prepares boolean;
   _ignored text;
 BEGIN
@@ -285,6 +279,9 @@ BEGIN
              array_agg(ROW(step, ROW(${keyOfK}), rekeyed, ended, record)::${code}.step)
                FILTER (WHERE ended OR rekeyed OR step < 0)
       INTO _keys, _links, _steps FROM taken k;
+      IF ${onlyLink} IS NULL AND cardinality(_links) = 1 THEN
+        _keys := (SELECT _keys FROM ${move}.fences WHERE slice = _links[1] * ${buckets} AND NOT alone);
+      END IF;
     END IF;
   END IF;
   IF _keys IS NULL THEN
@@ -298,9 +295,7 @@ BEGIN
   END IF;
   _ignored := CASE WHEN ${movesWhole} THEN ${code}.require_no_large_object() END;
   IF (_lone <> '' AND current_setting(${onlyItsRow}, true) = 't') IS NOT TRUE THEN
-    -- Only another link asks. An agent locks its records before it writes them, and so is never apart.
-    SELECT * INTO _wrote_own_tables, _is_apart
-    FROM ${code}.survey_locks(${onlyLink} IS NULL AND coalesce(current_setting(${held}, true), '') = '');
+    _wrote_own_tables := ${code}.has_written_own_tables();
   END IF;
   _prepares := ${code}.must_prepare(_wrote_own_tables);
   IF _packed.size IS NULL THEN
@@ -308,7 +303,7 @@ BEGIN
   END IF;
   _ignored := CASE WHEN octet_length(_packed.records) > ${unitBytes} THEN ${code}.require_portable(_keys) END;
   _packed.sequences := coalesce(_numbers, _packed.sequences);
-  RETURN ${code}.seal_packed(_links[1], _packed, _steps, _prepares, _is_apart, _gaps);
+  RETURN ${code}.seal_packed(_links[1], _packed, _steps, _prepares, _gaps);
 END $switchback$;
 
 -- An agent's last statement. A lone write that has packed itself has also pinned the session's settings.
@@ -322,7 +317,7 @@ BEGIN
   END IF;
   RETURN CASE WHEN _packed OPERATOR(pg_catalog.<>) ''
     THEN ${code}.seal_packed(pg_catalog.current_setting(${writtenLink})::integer, _packed::${code}.parcel, NULL,
-                             false, true, _gaps)
+                             false, _gaps)
     ELSE ${code}.seal(_gaps, pg_catalog.current_setting(${lone}, true)) END;
 END $switchback$;
 
@@ -331,7 +326,9 @@ CREATE OR REPLACE FUNCTION ${sql}.seal(_gaps bigint, _pass text, OUT link text, 
                                        OUT stamps text, OUT prepare_as text, OUT parcel bytea)
 LANGUAGE plpgsql SECURITY DEFINER ${pinned} AS $switchback$
 DECLARE
-  _numbers text := CASE WHEN ${hasSequences} THEN ${code}.untold_numbers() END;
+  -- No old shard draws again once a link is alone, and that link's sessions must not wait for another's.
+  _numbers text := CASE WHEN NOT ${hasSequences} THEN NULL
+                        WHEN NOT EXISTS (SELECT FROM ${move}.fences WHERE alone) THEN ${code}.untold_numbers() END;
 BEGIN
   IF pg_current_xact_id_if_assigned() IS NULL AND _numbers IS NULL THEN
     RETURN;

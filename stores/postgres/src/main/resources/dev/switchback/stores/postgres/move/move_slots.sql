@@ -25,12 +25,10 @@ CREATE FUNCTION ${code}.in_slot(_number integer) RETURNS bigint LANGUAGE sql AS 
   SELECT coalesce(pg_sequence_last_value(${code}.slot(_number)), 0)
 $switchback$;
 
--- What a slot holds. move_bystanders.sql has the use of its last two bits.
-CREATE FUNCTION ${code}.slot_entry(_xid bigint, _link integer, _is_apart boolean) RETURNS bigint IMMUTABLE
-RETURN _xid * 4096 + _link * 4 + _is_apart::integer;
+-- What a slot holds. keep_locks sets its second bit. The first means nothing, though release 0.7 set it.
+CREATE FUNCTION ${code}.slot_entry(_xid bigint, _link integer) RETURNS bigint IMMUTABLE RETURN _xid * 4096 + _link * 4;
 CREATE FUNCTION ${code}.xid_in(_entry bigint) RETURNS bigint IMMUTABLE RETURN _entry >> 12;
 CREATE FUNCTION ${code}.link_in(_entry bigint) RETURNS integer IMMUTABLE RETURN (_entry & 4095)::integer >> 2;
-CREATE FUNCTION ${code}.is_apart(_entry bigint) RETURNS boolean IMMUTABLE RETURN _entry & 1 = 1;
 CREATE FUNCTION ${code}.keeps_locks(_entry bigint) RETURNS boolean IMMUTABLE RETURN _entry & 2 = 2;
 
 CREATE FUNCTION ${code}.slots_of(_link integer) RETURNS TABLE (number integer, xid bigint, keeps_locks boolean) LANGUAGE sql AS $switchback$
@@ -110,7 +108,7 @@ DECLARE
   _entry bigint;
   _xid bigint;
   _status text;
-  _beside bigint;
+  _beside integer;
   _ignored text;
 BEGIN
   FOR _number IN 1 .. CASE WHEN ${code}.none_is_lost() THEN 0 ELSE ${code}.in_slot(0) END LOOP
@@ -126,7 +124,7 @@ BEGIN
       PERFORM ${code}.refuse_for_doubt();
     END IF;
     IF EXISTS (SELECT FROM ${code}.valid_fences WHERE slice = ${code}.link_in(_entry) * ${buckets} AND NOT alone) THEN
-      _beside := CASE WHEN _beside IS NULL OR ${code}.is_apart(_beside) THEN _entry ELSE _beside END;
+      _beside := ${code}.link_in(_entry);
     END IF;
   END LOOP;
   IF _is_whole AND ${code}.in_slot(0) > ${fewSlots} AND NOT current_setting('transaction_read_only')::boolean
@@ -134,7 +132,7 @@ BEGIN
     _ignored := ${code}.note_none_lost(_ended);
   END IF;
   IF _beside IS NOT NULL THEN
-    PERFORM ${code}.require_bystander(${code}.link_in(_beside), ${code}.is_apart(_beside));
+    PERFORM ${code}.require_bystander(_beside);
   END IF;
   IF ${code}.gaps(_link) IS DISTINCT FROM _gaps THEN
     RAISE serialization_failure USING MESSAGE = 'switchback: it may have missed a commit that was completed late',
@@ -160,7 +158,7 @@ END $switchback$;
 
 -- The last act of a seal. A lost transaction has given up its slot's lock, so the checks follow the locking. One that
 -- is known to be lost is not locked at all, since the resolver needs that lock.
-CREATE FUNCTION ${code}.take_slot(_link integer, _xid bigint, _is_apart boolean, _gaps bigint) RETURNS void
+CREATE FUNCTION ${code}.take_slot(_link integer, _xid bigint, _gaps bigint) RETURNS void
 LANGUAGE plpgsql AS $switchback$
 DECLARE
   _number integer := 0;
@@ -199,7 +197,7 @@ BEGIN
     _ignored := ${code}.count_up(${code}.slot(0), 1);
   END LOOP;
   _ignored := ${code}.require_none_missed(_link, _gaps);
-  _ignored := concat(set_config(${sealedIn}, _slot::oid::text, true), setval(_slot, ${code}.slot_entry(_xid, _link, _is_apart)));
+  _ignored := concat(set_config(${sealedIn}, _slot::oid::text, true), setval(_slot, ${code}.slot_entry(_xid, _link)));
 END $switchback$;
 
 -- Lowers the count after a burst. It holds the count's lock and those of the slots that it gives up, so whoever has a
@@ -373,17 +371,17 @@ BEGIN
 END $switchback$;
 
 -- A resolver's look, in a transaction of its own.
-CREATE FUNCTION ${code}.with_unfinished(_links integer[]) RETURNS SETOF ${code}.unended LANGUAGE plpgsql AS $switchback$
+CREATE FUNCTION ${code}.unended_in(_links integer[]) RETURNS SETOF ${code}.unended LANGUAGE plpgsql AS $switchback$
 BEGIN
   RETURN QUERY SELECT * FROM ${code}.in_flight(_links);
   PERFORM ${code}.give_up_idle_slots();
 END $switchback$;
 
--- As an agent of release 0.6 asks.
+-- As an agent of release 0.7 asks.
 CREATE FUNCTION ${code}.unfinished(_link integer)
 RETURNS TABLE (run bigint, xid bigint, state text, millis bigint, slot integer) LANGUAGE plpgsql AS $switchback$
 BEGIN
-  RETURN QUERY SELECT u.run, u.xid, u.state, u.millis, u.slot FROM ${code}.with_unfinished(ARRAY[_link]) u;
+  RETURN QUERY SELECT u.run, u.xid, u.state, u.millis, u.slot FROM ${code}.unended_in(ARRAY[_link]) u;
 END $switchback$;
 
 -- Whether it is still lost, as it then stays until this transaction ends. One that keeps its locks gives way to this wait.
@@ -481,7 +479,7 @@ BEGIN
     WITH earlier AS MATERIALIZED (
       SELECT oid, split_part(relname, '_', 2)::integer AS link FROM pg_class
       WHERE relnamespace = ${moveName}::regnamespace AND relname ~ '^slot_\d+_[1-9]\d*$')
-    SELECT ${code}.slot_entry(xid, link, false) FROM earlier, pg_sequence_last_value(oid) xid WHERE ${code}.is_lost(xid)
+    SELECT ${code}.slot_entry(xid, link) FROM earlier, pg_sequence_last_value(oid) xid WHERE ${code}.is_lost(xid)
   LOOP
     IF setval(${code}.slot(${code}.count_up(${code}.slot(0), 1)::integer), _entry) IS NULL THEN
       RAISE SQLSTATE 'SB503' USING MESSAGE = 'too many commits are in doubt for the functions to be replaced';

@@ -49,12 +49,12 @@ BEGIN
 END $switchback$;
 
 -- A record travels as its last writer left it, so transactions that share one are tied together. Gives those that are
--- tied to this record, and their records in any link. There are no _keys if that is too much for one parcel, or has been forgotten.
-CREATE FUNCTION ${code}.tied_to(_link integer, _key ${code}.key, _deposited pg_snapshot, OUT _xids bigint[],
+-- tied to these records, and their records in any link. There are no _keys if that is too much for one parcel, or has been forgotten.
+CREATE FUNCTION ${code}.tied_to(_link integer, _first ${code}.key[], _deposited pg_snapshot, OUT _xids bigint[],
   OUT _keys ${code}.key[])
 LANGUAGE plpgsql STABLE AS $switchback$
 DECLARE
-  _fresh ${code}.key[] := ARRAY[_key];
+  _fresh ${code}.key[] := _first;
   _further bigint[];
   _entries integer := 0;
 BEGIN
@@ -83,8 +83,8 @@ END $switchback$;
 
 -- The first _taken of these records, with the rest of their transactions. It ends with the transaction that fills a
 -- parcel, or with _bulk, at a record that is left to a deposit. Of the first _awaited it passes over those that must be
--- deposited first, and gives them as _held.
-CREATE FUNCTION ${code}.whole_transactions(_link integer, _wanted ${code}.key[], _awaited integer,
+-- deposited first, and gives them as _held. With _rests it adds all that the other links have yet to settle.
+CREATE FUNCTION ${code}.whole_transactions(_link integer, _wanted ${code}.key[], _awaited integer, _rests boolean,
   OUT _keys ${code}.key[], OUT _taken integer, OUT _held ${code}.key[], OUT _bulk boolean)
 LANGUAGE plpgsql STABLE AS $switchback$
 DECLARE
@@ -93,11 +93,18 @@ DECLARE
   _sent bigint[] := '{}';
   _large bigint[] := '{}';
   _xid bigint;
+  _beneath ${code}.key[] := CASE WHEN _rests THEN ${code}.keys_of_others(_link, _deposited, ${tiedEntries} + 1) END;
   _tied record;
   _bytes bigint := 0;
   k ${code}.key;
 BEGIN
   SELECT '{}', 0, '{}', false INTO _keys, _taken, _held, _bulk;
+  IF cardinality(_beneath) > ${tiedEntries} THEN
+    _untied := true;
+  ELSIF _beneath <> '{}' THEN
+    SELECT * INTO _sent, _beneath FROM ${code}.tied_to(_link, ARRAY(SELECT DISTINCT unnest(_beneath)), _deposited);
+    _untied := _untied OR _beneath IS NULL;
+  END IF;
   FOREACH k IN ARRAY _wanted LOOP
     IF _taken >= _awaited AND _deposited IS NOT NULL THEN
       _bulk := _bulk OR EXISTS (SELECT FROM ${move}.outbox t WHERE link = _link AND ${versionMatches} AND xid + 0 <> 0
@@ -112,7 +119,7 @@ BEGIN
       _keys := _keys || k;
     ELSIF _xid <> ALL (_sent) THEN
       EXIT WHEN _bytes > ${parcelBytes} OR cardinality(_keys) >= 1000;
-      _tied := ${code}.tied_to(_link, k, _deposited);
+      _tied := ${code}.tied_to(_link, ARRAY[k], _deposited);
       IF _tied._keys IS NULL THEN
         _large := _large || _tied._xids;
         _held := _held || k;
@@ -126,7 +133,7 @@ BEGIN
     _bulk := _held <> '{}';
     _taken := _taken + 1;
   END LOOP;
-  _keys := ARRAY(SELECT DISTINCT unnest(_keys));
+  _keys := ARRAY(SELECT DISTINCT unnest(_keys || CASE WHEN _taken > cardinality(_held) THEN _beneath END));
 END $switchback$;
 
 -- name: writers

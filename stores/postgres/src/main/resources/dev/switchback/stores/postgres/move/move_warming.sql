@@ -5,7 +5,7 @@
 -- A transaction that has written nothing has nothing to seal.
 CREATE FUNCTION ${code}.warm_sealing(_link integer, _keys ${code}.key[]) RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
-  PERFORM ${code}.has_written_own_tables(), ${code}.has_only_written(), ${code}.hold_written('{}'), ${code}.close_guard(),
+  PERFORM ${code}.has_written_own_tables(), ${code}.hold_written('{}'), ${code}.close_guard(),
           ${code}.pack(_link, _keys, NULL), ${code}.seal(${code}.gaps(_link), NULL), ${code}.forget_added('{}'),
           ${code}.require_two_copies(${code}.changed_part()), ${code}.must_prepare(false);
   IF ${hasSequences} THEN

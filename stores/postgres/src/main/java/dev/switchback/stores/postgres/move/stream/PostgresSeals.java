@@ -42,7 +42,7 @@ public final class PostgresSeals implements Seals {
         template = CommitCode.addTo(datasetShard.names().template(), datasetShard.names());
         lookAtEach = template.with("unended", template.fill("unnest(?::integer[]) link, ${code}.unfinished(link)"))
                 .render("move/move_slots#look");
-        look = template.with("unended", template.fill("${code}.with_unfinished(?::integer[])"))
+        look = template.with("unended", template.fill("${code}.unended_in(?::integer[])"))
                 .render("move/move_slots#look");
         listeners = new DirectListeners(datasetShard.server(), template);
         fences = template.with("listenersDue", listeners.dueSql()).render("move/move_slots#fences");
@@ -87,7 +87,7 @@ public final class PostgresSeals implements Seals {
         }
     }
 
-    /** The functions of 0.6 have to be asked about each link, and earlier ones know no seals. */
+    /** The functions of 0.7 have to be asked about each link, and earlier ones know no seals. */
     private Map<Integer, List<Unfinished>> unfinished(Session session, int[] links) {
         Function<String, List<Map.Entry<Integer, Unfinished>>> ask =
                 query -> session.query(query, row -> Map.entry(row.getInt("link"), unfinished(row)), (Object) links);

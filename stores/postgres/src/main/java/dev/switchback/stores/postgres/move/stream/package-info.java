@@ -40,24 +40,15 @@
  * holds up vacuum.
  *
  * <p>If it ends undecided, or its holder dies or pauses too, it is <b>lost</b>. Its locks are gone, and nobody knows
- * which rows it had. So another link's writer commits only if one of these holds:
+ * which rows it had. So no SQL commits a write on that server until it is decided. A routed write of another link does, if
+ * the tables run no code of the user's. It waits all the same if it may have made an index entry or deleted a row under a
+ * rule that spans links: a unique rule without the placement column, or a foreign key that does not join on it.
  *
- * <ul>
- *   <li>It is a routed write, and the tables run no code of the user's.
- *   <li>It has taken no advisory lock, and neither it nor the lost transaction has taken a row or table lock beyond its
- *       writes. A foreign key's check counts as one. So does {@code ON CONFLICT DO UPDATE ... WHERE}, for a session
- *       that has ever sent it. If a function, rule or trigger of the tables may do that, or skip a row, every
- *       transaction counts.
- * </ul>
- *
- * <p>Either waits all the same if it may have made an index entry or deleted a row under a rule that spans links: a
- * unique rule without the placement column, or a foreign key that does not join on it.
+ * <p>These rules are the server's. At contract a link that serves alone lands nothing, but its writers come through the
+ * port, keep to one link and look at the slots, until the server's last link is alone too.
  *
  * <p>A look at {@code pg_locks} keeps all of a server's sessions from taking locks. So a seal takes one only if its
- * transaction may have written a catalog, or a table outside the dataset. On a server of several links it also does if
- * the session has ever sent a locking clause, {@code LOCK}, {@code DO}, {@code CALL} or DDL, if a function, view or
- * policy in the database may lock, or if it has changed rows under a foreign key and read that key's other table. A new
- * row under a foreign key counts as checked, with no look.
+ * transaction may have written a catalog, or a table outside the dataset.
  *
  * <p>A server's links share 64 to 256 slots, and each may fill an equal part of 64, or 16 if that is more. Each slot
  * that is read takes a lock, so the resolver lowers the count of those in use after a burst. Past eight, seals keep a

@@ -96,7 +96,7 @@ DECLARE
   _is_own boolean := coalesce(current_setting(${wrapped}, true), '') <> '' AND ${isOurs};
 BEGIN
   FOREACH _link IN ARRAY _open LOOP
-    CONTINUE WHEN _link.alone OR _link.link = ANY (_met);
+    CONTINUE WHEN _link.link = ANY (_met) OR _link.alone AND (${isOld} OR NOT ${code}.has_mirrored_link());
     _met := _met || _link.link;
     IF NOT ${isOld} THEN
       IF (CASE WHEN ${code}.is_port() THEN current_setting('switchback.dataset', true) = ${dataset}
