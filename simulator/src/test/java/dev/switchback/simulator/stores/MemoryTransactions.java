@@ -177,10 +177,10 @@ final class MemoryTransactions {
 
     private Session seal(MemorySide side, MemoryExport cargo, boolean prepares) {
         Disk.Link link = side.link();
-        long place = side.move().drawPlace(cargo.keys());
         if (!lost(side.number()).isEmpty()) {
             throw contended("an earlier commit is in doubt");
         }
+        long place = side.move().drawPlace(cargo.keys());
         Disk.SealedWrite write =
                 new Disk.SealedWrite(side.number(), link.admittedAt, server.nextTransaction(), cargo.items(), place);
         List<Disk.SealedWrite> among = prepares ? link.prepared : held;
