@@ -22,4 +22,4 @@ What is left is a restore of the new server to before a lone write on which a mi
 | Post a suspended link's keys as riders | A rider is a record as it is now. It may hold an earlier transaction of the suspended link alone, which has no entry, and so tear that one. |
 | Suspend all of an old shard's links | Chosen. It gives up the second copy of more writes, which the plan has allowed. |
 
-The catch-ups begin together and end apart. Until the last has ended, one new shard can hold halves that no rider completes. So can the first copy, for writes between two links' attaching.
+The catch-ups begin together and end apart. Until the last has ended, one new shard can hold halves that no rider completes. So can the first copy, though an old shard's links are now attached by one decision.

@@ -261,6 +261,16 @@ class MovesTest {
     }
 
     @Test
+    void anOldShardsLinksAreAttachedOnlyOnceAllAreBuilt() {
+        MoveScenario move = MoveScenario.adopted().run(START);
+
+        move.kill(move.leave.getLast()).settle();
+        assertThat(move.rules.orders().shards()).noneMatch(ShardOrders::readmit);
+
+        assertThat(move.restart(move.leave.getLast()).settle().status().phase()).isEqualTo(Phase.VERIFIED);
+    }
+
+    @Test
     void aContractThatStillWaitsCanGoOnWithoutOldServersThatAreGone() {
         MoveScenario move = MoveScenario.cutOver().approve(MOVE);
         Command leave = new Command.LeaveOldStore(MOVE);

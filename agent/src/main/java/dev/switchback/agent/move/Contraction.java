@@ -112,7 +112,10 @@ record Contraction(StorePair own, DatasetOrders dataset, LockAttempt attempt) {
 
     private static StoreException goesWith(String link) {
         return new StoreException(
-                StoreException.Kind.NOT_READY, StoreException.OTHER_LINKS, "it goes on alone together with " + link, null);
+                StoreException.Kind.NOT_READY,
+                StoreException.OTHER_LINKS,
+                "it goes on alone together with " + link,
+                null);
     }
 
     private void withdrawUnderHolds(List<StorePair> links) throws InterruptedException {

@@ -107,7 +107,9 @@ public final class Contracts {
         }
         Predicate<ShardRecord> lost = shard -> isStranded(dataset, shard) || gone.contains(shard.number());
         List<String> names = dataset.namesOf(lost);
-        if (names.isEmpty() || !dataset.shards().stream().allMatch(lost.or(shard -> isDone(dataset, shard) || awaitsOthers(dataset, shard)))) {
+        if (names.isEmpty()
+                || !dataset.shards().stream()
+                        .allMatch(lost.or(shard -> isDone(dataset, shard) || awaitsOthers(dataset, shard)))) {
             return false;
         }
         draft.audit(

@@ -26,7 +26,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * Going on without a move's new store while it is out of reach, and taking it back, on links that have never been cut
@@ -86,7 +85,7 @@ public final class MoveSuspensions {
                     draft,
                     dataset,
                     link -> maySuspend(dataset, link)
-                            && siblings(dataset, link)
+                            && Links.ofSameOldShard(dataset, link)
                                     .anyMatch(lost -> due.links().contains(lost.number()) && maySuspend(dataset, lost)),
                     MoveSuspensions::trustedRunAlone,
                     SUSPEND,
@@ -113,10 +112,10 @@ public final class MoveSuspensions {
         Predicate<ShardRecord> back = link -> readmitsWhileOpen(dataset, link) && isBack(link);
         Predicate<ShardRecord> due = link -> readmitsWhileOpen(dataset, link)
                 && dataset.running().detachAgain() == null
-                && siblings(dataset, link).anyMatch(back)
-                && siblings(dataset, link).allMatch(back.or(each -> !isAway(dataset, each)));
+                && Links.ofSameOldShard(dataset, link).anyMatch(back)
+                && Links.ofSameOldShard(dataset, link).allMatch(back.or(each -> !isAway(dataset, each)));
         Predicate<ShardRecord> restarted =
-                link -> siblings(dataset, link).anyMatch(back.and(each -> !Links.isSuspended(each)));
+                link -> Links.ofSameOldShard(dataset, link).anyMatch(back.and(each -> !Links.isSuspended(each)));
         order(draft, dataset, due.and(restarted), seenRuns, SUSPEND, "the new store has restarted");
         order(draft, dataset, due.and(restarted.negate()), seenRuns, "catch_up", "the new store is back");
         attach(draft, draft.state().dataset(name));
@@ -129,7 +128,7 @@ public final class MoveSuspensions {
                 dataset,
                 link -> maySuspend(dataset, link)
                         && link.mirrored()
-                        && siblings(dataset, link)
+                        && Links.ofSameOldShard(dataset, link)
                                 .anyMatch(lost -> Links.awaitsNewStore(lost)
                                         && lost.servers().newIsLost()),
                 MoveSuspensions::trustedRunAlone,
@@ -140,10 +139,6 @@ public final class MoveSuspensions {
     /** Whether it is suspended for its new store's outage, or is about to be. */
     private static boolean isAway(Dataset dataset, ShardRecord link) {
         return Links.awaitsNewStore(link) || (link.servers().newIsLost() && maySuspend(dataset, link));
-    }
-
-    private static Stream<ShardRecord> siblings(Dataset dataset, ShardRecord link) {
-        return dataset.slicing().linksOfSameOldShard(link.number()).stream().map(dataset.shards()::get);
     }
 
     /** No store can tell whether an old server that restarts during a suspension still has the writes with one copy. */
@@ -237,7 +232,7 @@ public final class MoveSuspensions {
                 && (Links.isSuspended(link)
                         ? dataset.running().hasNeverCutOver(link.number())
                         : dataset.running().plan().whenDown() == WhenDown.SUSPEND
-                                && siblings(dataset, link)
+                                && Links.ofSameOldShard(dataset, link)
                                         .allMatch(each -> dataset.running().hasNeverCutOver(each.number())));
     }
 

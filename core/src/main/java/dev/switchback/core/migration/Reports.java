@@ -13,6 +13,7 @@ import dev.switchback.core.state.Sighting;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.protocol.orders.MoveFacts;
 import dev.switchback.protocol.orders.ShardFacts;
 import dev.switchback.protocol.orders.ShardReport;
 import java.util.ArrayList;
@@ -130,16 +131,13 @@ public final class Reports {
     }
 
     static void readmit(Draft draft, Dataset dataset) {
-        Predicate<ShardRecord> needy =
-                shard -> needsReadmit(shard) && (!dataset.moving() || mayBeReadmitted(dataset, shard));
+        Predicate<ShardRecord> needy = shard -> needsReadmit(shard)
+                && (!dataset.moving() || (mayBeReadmitted(dataset, shard) && !attachesTooEarly(dataset, shard)));
         List<String> names = dataset.namesOf(needy);
         if (!names.isEmpty()) {
             boolean attaching = dataset.isIn(MigrationOrders.Stage.MIRRORING)
                     && dataset.moving()
-                    && dataset.shards().stream()
-                            .filter(needy)
-                            .allMatch(link -> link.intent().epoch().value()
-                                    == dataset.running().layoutId().value());
+                    && dataset.shards().stream().filter(needy).allMatch(link -> isUnattached(dataset, link));
             Epoch epoch = draft.raise(
                     dataset.name(),
                     needy,
@@ -154,6 +152,20 @@ public final class Reports {
                     ShardBlockers.names(names) + (attaching ? " built" : " restarted"));
             IndexSteps.afterReadmit(draft, dataset, epoch);
         }
+    }
+
+    private static boolean isUnattached(Dataset dataset, ShardRecord link) {
+        return link.intent().epoch().value() == dataset.running().layoutId().value();
+    }
+
+    /** An old shard's links get their mirrors together, or a restore would get back one link's halves of its transactions. */
+    private static boolean attachesTooEarly(Dataset dataset, ShardRecord link) {
+        MoveFacts move = Objects.requireNonNull(link.seen().facts()).move();
+        boolean servesAlone = move != null && move.alone() && !Links.isHeld(dataset, link);
+        return servesAlone
+                && isUnattached(dataset, link)
+                && Links.ofSameOldShard(dataset, link)
+                        .anyMatch(other -> isUnattached(dataset, other) && !needsReadmit(other));
     }
 
     /** Until a link has reported a detach, only the other server can tell whether the old one's disk is old. */

@@ -9,7 +9,7 @@
  * by {@code hash}. Reports made under orders from before a start, a detach or an end count for nothing.
  *
  * <ul>
- *   <li>When a link reports that both sides are built, it is readmitted, which attaches the mirror ({@code start},
+ *   <li>When an old shard's links report that both sides are built, they are readmitted, which attaches the mirrors ({@code start},
  *       {@code attach}).
  *   <li>Its slices are handed over only once it has reported its last intent ({@code cutover}, {@code rollback}). A
  *       rollback that cannot wait for that is a readmit that opens the old store.

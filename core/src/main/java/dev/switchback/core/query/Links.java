@@ -8,6 +8,7 @@ import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.orders.ShardFacts;
 import dev.switchback.protocol.spec.WhenDown;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** Where the links of a move stand with their two stores. */
 public final class Links {
@@ -15,6 +16,11 @@ public final class Links {
     public static final String EMPTIED = "emptied";
 
     private Links() {}
+
+    /** With this one. */
+    public static Stream<ShardRecord> ofSameOldShard(Dataset dataset, ShardRecord link) {
+        return dataset.slicing().linksOfSameOldShard(link.number()).stream().map(dataset.shards()::get);
+    }
 
     /** Whether a readmit would open the link on disks that may lack what it has reported. */
     public static boolean isUnvouched(Dataset dataset, ShardRecord link) {
@@ -79,11 +85,11 @@ public final class Links {
     /** For a link that is suspended. */
     public static Blocker whySuspended(Dataset dataset, ShardRecord link) {
         String store = "store " + dataset.running().plan().store();
-        int lost = dataset.slicing().linksOfSameOldShard(link.number()).stream()
-                .filter(each -> dataset.shards().get(each).servers().newIsLost())
+        ShardRecord lost = ofSameOldShard(dataset, link)
+                .filter(each -> each.servers().newIsLost())
                 .findFirst()
-                .orElse(link.number());
-        int newShard = dataset.slicing().link(lost).to();
+                .orElse(link);
+        int newShard = dataset.slicing().link(lost.number()).to();
         String cause = awaitsNewStore(link)
                 ? "; " + dataset.running().move().store().shardName(newShard) + " is out of reach"
                 : "";

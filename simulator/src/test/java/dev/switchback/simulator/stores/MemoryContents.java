@@ -47,7 +47,9 @@ record MemoryContents(MemorySide side) implements Contents {
 
     @Override
     public List<List<String>> differencesAfter(List<String> key, int most) {
-        return Disk.between(side.link().progress.differences, key == null ? null : Items.id(key), null).keySet().stream()
+        return Disk.between(side.link().progress.differences, key == null ? null : Items.id(key), null)
+                .keySet()
+                .stream()
                 .limit(most)
                 .map(Items::key)
                 .toList();

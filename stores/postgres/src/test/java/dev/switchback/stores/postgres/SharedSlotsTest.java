@@ -208,7 +208,8 @@ class SharedSlotsTest {
         rig.lose("UPDATE people SET mail = 'taken' WHERE id = 1");
 
         route(Kind.PATCH, "2", "{\"n\": 5}");
-        assertThatThrownBy(() -> route(Kind.PATCH, "2", "{\"mail\": \"taken\"}")).hasMessageContaining("in doubt");
+        assertThatThrownBy(() -> route(Kind.PATCH, "2", "{\"mail\": \"taken\"}"))
+                .hasMessageContaining("in doubt");
         assertThatThrownBy(() -> route(Kind.PUT, "4", "{\"mail\": \"taken\"}")).hasMessageContaining("in doubt");
     }
 

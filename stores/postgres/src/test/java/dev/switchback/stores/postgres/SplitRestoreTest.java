@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An old shard that is being split in two is restored. Its transactions and its rules span both links. */
 class SplitRestoreTest {
@@ -110,6 +111,23 @@ class SplitRestoreTest {
                             .template()
                             .fill("SELECT count(DISTINCT xmin::text) FROM ${move}.fences WHERE alone")))
                     .containsExactly("1");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aTransactionOfASuspensionComesBackWholeOrNotAtAllThoughOnlyOneLinkHasCaughtUp() throws SQLException {
+        try (MoveRig rig = split(4)) {
+            Database.Backup ofOld = rig.backUp(rig.old);
+            Database.Backup notCaughtUp = rig.backUp(rig.next.getLast());
+            rig.suspend().old.write("UPDATE accounts SET balance = 1");
+            rig.catchUp().stopAgent();
+            ofOld.restore();
+            notCaughtUp.restore();
+
+            rig.startAgent().readmit().awaitRoutes();
+
+            assertThat(rig.old.texts(ROWS).getFirst()).isIn("4 0", "4 4");
         }
     }
 

@@ -26,12 +26,15 @@ class SuspendedRestartTest {
             Epoch epoch = first.read().orElseThrow().highestEpoch().next();
             rig.forgetTheOldRun();
 
-            assertThatThrownBy(() -> first.suspend(epoch, "again", List.of(0), Rig.PATIENT)).hasMessageContaining("sequences");
+            assertThatThrownBy(() -> first.suspend(epoch, "again", List.of(0), Rig.PATIENT))
+                    .hasMessageContaining("sequences");
             assertThatThrownBy(() -> rig.old.write("INSERT INTO jobs VALUES (2)"))
                     .hasFieldOrPropertyWithValue("SQLState", "SB421");
 
-            assertThat(second.suspend(epoch, "again", List.of(1), Rig.PATIENT).suspended()).isTrue();
-            assertThat(first.suspend(epoch, "again", List.of(0), Rig.PATIENT).suspended()).isTrue();
+            assertThat(second.suspend(epoch, "again", List.of(1), Rig.PATIENT).suspended())
+                    .isTrue();
+            assertThat(first.suspend(epoch, "again", List.of(0), Rig.PATIENT).suspended())
+                    .isTrue();
             rig.old.write("INSERT INTO jobs VALUES (1), (2)");
         }
     }

@@ -30,7 +30,9 @@ public record PostgresJournal(LinkCalls calls) implements Journal {
                     session.records(names().template().render("move/move_journal#marks"), Mark.class, calls.link());
             boolean isTrusted = CodeVersion.read(session, names()).format() >= FIRST_FORMAT_WITH_TRUE_MARKS;
             return new Past(
-                    isTrusted ? marks : marks.stream().map(PostgresJournal::distrusted).toList(),
+                    isTrusted
+                            ? marks
+                            : marks.stream().map(PostgresJournal::distrusted).toList(),
                     marks.isEmpty() && session.isTrue(names().template().render("move/move_refill#was_emptied")));
         }
     }
