@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a store's {@code enter} gives.
  *
+ * @param checksReads a lone read needs {@link StoreCalls#beforeCommit} too
  * @param commitCheck the type that checks a lone read for standbys. An earlier release has none.
  * @param layout outside a move there is none
  * @param givesAlibis it has the functions for {@link StoreCalls#readChecks}
@@ -27,8 +28,7 @@ import org.jspecify.annotations.Nullable;
 record GateEntry(
         String gate,
         @Nullable String latch,
-        boolean checksEveryCommit,
-        boolean awaitsStandbys,
+        boolean checksReads,
         long commitCheck,
         @Nullable LayoutId layout,
         boolean old,
@@ -56,8 +56,7 @@ record GateEntry(
         return new GateEntry(
                 gate,
                 latch,
-                checksEveryCommit,
-                awaitsStandbys,
+                checksReads,
                 commitCheck,
                 layout,
                 old,

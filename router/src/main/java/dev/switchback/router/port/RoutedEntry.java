@@ -80,7 +80,7 @@ final class RoutedEntry implements Entry {
         this.outwaitOrphansSql = calls.outwaitOrphans(links);
         this.requireNoOrphansSql = calls.requireNoOrphans(links);
         this.beforeCommitSql = calls.beforeCommit();
-        this.standbys = new Standbys(admission.awaitsStandbys(), calls.awaitStandbys(), (int) admission.commitCheck());
+        this.standbys = new Standbys("SHOW synchronous_standby_names", calls.awaitStandbys(), (int) admission.commitCheck());
         this.sealSql = calls.seal(admission.gaps());
         this.pass = pass;
         this.neighbours = new RoutedNeighbourhood(dataset, server, admission.hasNeighbours(), shared);
@@ -148,7 +148,7 @@ final class RoutedEntry implements Entry {
         if (hasCause && mayNotify && mode() == Mode.OLD && admission.notesNotifying()) {
             return new StoreCalls(dataset).beforeCommitNotifying();
         }
-        return hasCause || admission.checksEveryCommit() ? beforeCommitSql : null;
+        return hasCause || admission.checksReads() || admission.commitCheck() == 0 ? beforeCommitSql : null;
     }
 
     @Override

@@ -236,7 +236,6 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Server
 
     @Override
     public void entered(Upstream server, Entry entry) {
-        server.awaitsStandbys = entry.standbys().areAwaited();
         mayHaveMissedNotifications |= carried.listens() && lostCommits != null && entry.lostCommits() > lostCommits;
         lostCommits = entry.mode() == Entry.Mode.NEW ? entry.lostCommits() : null;
     }

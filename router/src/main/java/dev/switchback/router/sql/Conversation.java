@@ -277,7 +277,7 @@ final class Conversation implements Transactions.Host {
         transaction.server.hurry();
         pause();
         eager = false;
-        transactions.checkNeighbours(transaction, this::resumeEagerly);
+        transactions.checkMidway(transaction, this::resumeEagerly);
     }
 
     private void resumeEagerly() {
@@ -352,6 +352,9 @@ final class Conversation implements Transactions.Host {
             accept(message, true);
             if (runs || message.type() == Frontend.BIND) {
                 transaction.work.noteBound();
+                if (transaction.stage == Stage.OPEN && statement.kind().mayTouchRows()) {
+                    transaction.standbys.askAhead(!statement.onlyCounts(), this::report);
+                }
             }
             keepText(message, statement, transaction);
             transaction.namedRows.note(message, prepared);
@@ -473,6 +476,8 @@ final class Conversation implements Transactions.Host {
                 if (!midResult && transaction != null && transaction.work.hasRun()) {
                     transaction.work.noteRows();
                     transaction.clearance.noteResult();
+                } else if (transaction != null && reply.isFirst()) {
+                    noteLaterRow(transaction);
                 }
                 midResult = true;
             }
@@ -483,6 +488,13 @@ final class Conversation implements Transactions.Host {
         Part shown = types.rows().toClient(reply);
         if (shown != null) {
             replies.add(shown);
+        }
+    }
+
+    private void noteLaterRow(Transaction transaction) {
+        if (transaction.server.namesStandbys && transaction.mayReadLaterCommits()) {
+            replies.holdForChecks();
+            transaction.clearance.noteLaterRow();
         }
     }
 

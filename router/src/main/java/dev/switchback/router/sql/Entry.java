@@ -94,12 +94,12 @@ public interface Entry {
     /**
      * How to wait for the server's synchronous standbys.
      *
-     * @param areAwaited the session's commits did so when it entered
-     * @param awaitSql has its transaction's commit do so, though it has written nothing
+     * @param namesSql gives one text, which is empty if there are none. It takes no snapshot.
+     * @param awaitSql has its transaction's commit wait as an acknowledged write's would, though it has written nothing
      * @param checkingType a domain over {@code boolean}, whose check does the same if any standby is named, or 0. As a parameter of a
      *     COMMIT it needs no statement of its own.
      */
-    record Standbys(boolean areAwaited, String awaitSql, int checkingType) {}
+    record Standbys(String namesSql, String awaitSql, int checkingType) {}
 
     /**
      * In {@link Mode#OLD}: gives one boolean, false if nothing that the session has read so far can be unsettled. It runs after

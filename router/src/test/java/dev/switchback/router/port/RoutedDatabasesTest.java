@@ -346,7 +346,6 @@ class RoutedDatabasesTest {
                 "gate",
                 null,
                 false,
-                false,
                 0,
                 old ? OLD : NEW,
                 old,

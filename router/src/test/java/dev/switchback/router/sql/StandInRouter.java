@@ -36,7 +36,7 @@ final class StandInRouter implements Databases, Database, Room, Roster, Neighbou
     volatile boolean hasCopy;
     volatile String beforeCommitSql = "SELECT true";
     volatile Entry.AroundProcedure aroundProcedure;
-    volatile Entry.Standbys standbys = new Entry.Standbys(false, "SELECT", 0);
+    volatile Entry.Standbys standbys = new Entry.Standbys("SHOW synchronous_standby_names", "SELECT", 0);
     volatile String outwaitOrphansSql = "SELECT";
 
     private final List<Runnable> watchers = new CopyOnWriteArrayList<>();

@@ -105,7 +105,7 @@ public final class ServerSeat implements Upstream.Listener, StoreSearch.Host {
         return seat == null
                 ? CompletableFuture.completedFuture(false)
                 : StandbyConfirmer.confirm(
-                        login, seat.store(), seat.startedAt(), at.standbys().awaitSql());
+                        login, seat.store(), seat.startedAt(), at.standbys().awaitSql(), seat.server().insistsOnStandbys);
     }
 
     /** Null until the store has been entered. */

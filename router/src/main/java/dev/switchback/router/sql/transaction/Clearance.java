@@ -73,6 +73,11 @@ public final class Clearance {
         atLastResult = reads;
     }
 
+    /** A row after the first, which a function or a wait for a lock may have read from a later commit. */
+    public void noteLaterRow() {
+        results++;
+    }
+
     /** Whether at most its counts of changed rows still wait. */
     boolean holdsNoRow() {
         return cleared >= atLastResult;
@@ -88,7 +93,7 @@ public final class Clearance {
         refusal = PortErrors.UNCONFIRMED.equals(refusal) ? refusal : null;
     }
 
-    /** Its own commit has waited for the standbys. */
+    /** Its own commit has waited for the standbys, or there were none. */
     void noteConfirmed() {
         confirmed = results;
         refusal = PortErrors.UNCONFIRMED.equals(refusal) ? null : refusal;
@@ -114,7 +119,7 @@ public final class Clearance {
     }
 
     private boolean isConfirmed() {
-        return !server.awaitsStandbys || confirmed >= results;
+        return !server.namesStandbys || confirmed >= results;
     }
 
     /** Why what is held may never be shown, if nobody has been told. */

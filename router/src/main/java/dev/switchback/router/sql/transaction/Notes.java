@@ -3,7 +3,6 @@ package dev.switchback.router.sql.transaction;
 import dev.switchback.pgwire.Diagnostic;
 import dev.switchback.pgwire.SqlState;
 import dev.switchback.router.sql.wire.PortErrors;
-import dev.switchback.router.sql.wire.Upstream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -14,24 +13,17 @@ public final class Notes {
     private static final String OWN_CLASS = "SB";
 
     private static final String WROTE = "SB001";
-    private static final String HAS_STANDBYS = "SB009";
     private static final int MOST = 1000;
 
     /** A settlement covers all earlier commits, so of notes that differ only in this, one will do. */
     private static final Pattern TRANSACTION_ID = Pattern.compile("\"transaction\" ?: ?\\d+");
 
-    private final Upstream server;
     private final List<String> writes = new ArrayList<>(0);
     private boolean standbysMayLackIt;
-
-    Notes(Upstream server) {
-        this.server = server;
-    }
 
     /** Says whether the notice is the port's, and not for the client. */
     public boolean take(Diagnostic notice) {
         standbysMayLackIt |= notice.tellsOfCancelledWait();
-        server.awaitsStandbys |= notice.is(HAS_STANDBYS) && isOurs(notice);
         if (isOfWrite(notice) && writes.stream().noneMatch(known -> isAlike(known, notice.message()))) {
             if (writes.size() == MOST || notice.message().length() > MOST) {
                 throw PortErrors.ending(

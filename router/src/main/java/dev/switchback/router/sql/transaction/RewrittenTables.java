@@ -17,7 +17,6 @@ import java.util.function.Consumer;
 /** A table that is rewritten looks empty to an older snapshot. This keeps a block from being shown an adopted one so. */
 record RewrittenTables(
         Transaction transaction, Replies replies, Runnable then, Runnable skipped, Consumer<Diagnostic> refused) {
-    private static final String HOW_IT_READS = SqlFile.named("how_it_reads.sql");
     private static final String FIND_THEM = SqlFile.named("rewritten_tables.sql");
     private static final String HAS_USED = SqlFile.named("has_used_table.sql");
     private static final Diagnostic REWRITTEN = PortErrors.of(
@@ -33,11 +32,10 @@ record RewrittenTables(
             then.run();
         } else if (transaction.isolation == Isolation.UNASKED) {
             // Asked by itself, so that most blocks need not plan the other question.
-            Answer level = server.run(HOW_IT_READS);
+            Answer level = server.run("SHOW transaction_isolation");
             once(List.of(level), () -> {
                 transaction.isolation =
                         level.text().endsWith("committed") ? Isolation.READS_COMMITTED : Isolation.KEEPS_SNAPSHOT;
-                server.awaitsStandbys = !level.isFalse(1);
                 check();
             });
         } else {

@@ -64,6 +64,7 @@ public final class Transaction {
     public final Clearance clearance;
     public final Work work = new Work();
     public final Notes notes;
+    public final StandbyQuestions standbys;
     public final NamedRows namedRows;
     public final Savepoints savepoints = new Savepoints();
     public Stage stage = Stage.BARE;
@@ -82,7 +83,8 @@ public final class Transaction {
         this.server = server;
         this.entry = entry;
         this.clearance = clearance;
-        this.notes = new Notes(server);
+        this.notes = new Notes();
+        this.standbys = new StandbyQuestions(server, entry.standbys().namesSql());
         this.namedRows = new NamedRows(server, entry.mode() == Entry.Mode.OLD ? entry.seenUnsettled() : List.of());
     }
 
@@ -92,6 +94,11 @@ public final class Transaction {
 
     boolean isWatched() {
         return manner == Manner.WATCHED;
+    }
+
+    /** Whether a result's later rows can show a commit that came after its first. */
+    public boolean mayReadLaterCommits() {
+        return isolation != Isolation.KEEPS_SNAPSHOT && manner != Manner.REPORT;
     }
 
     boolean isGivenUp() {

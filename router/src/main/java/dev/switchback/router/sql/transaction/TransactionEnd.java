@@ -226,7 +226,7 @@ public final class TransactionEnd {
         String before = transaction.entry.beforeCommitSql(
                 inBlock
                         || mayHaveOwnLevel
-                        || server.awaitsStandbys
+                        || server.namesStandbys
                         || transaction.work.mayHave(Effect.MORE_THAN_QUERIES),
                 transaction.work.mayHave(Effect.NOTIFICATION));
         if (before != null) {
@@ -248,6 +248,9 @@ public final class TransactionEnd {
         transaction.stage = verb.equals(COMMIT) ? Stage.COMMITTING : Stage.OPEN;
         Answer ended = withNotices(verb.equals(COMMIT) ? runCommit() : server.run(verb));
         steps.add(ended);
+        if (verb.equals(ROLLBACK)) {
+            transaction.standbys.askAfterwards();
+        }
         Answer unsettled = asksAfterwards ? askIfUnsettled() : null;
         server.whenQuiet(() -> {
             if (server.status() != Backend.IDLE) {
@@ -279,7 +282,7 @@ public final class TransactionEnd {
         });
     }
 
-    /** Standbys may have been named since the session last asked. See {@link Entry.Standbys#checkingType}. */
+    /** Standbys may have been named since the request began. See {@link Entry.Standbys#checkingType}. */
     private Answer runCommit() {
         int type = transaction.entry.standbys().checkingType();
         return writer == null && type != 0 && transaction.work.hasRun()

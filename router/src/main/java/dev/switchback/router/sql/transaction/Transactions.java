@@ -394,6 +394,10 @@ public final class Transactions {
         host.pause();
         Transaction transaction = openFor(Statement.of(Kind.OTHER), false, open.server, open.entry);
         transaction.server.inTurn(warn, null);
+        if (commits) {
+            // A deferred check can fail on what it reads.
+            transaction.standbys.askAhead(false, host::report);
+        }
         TransactionEnd ending = ending(transaction, false, host::resume, tag -> {
             if (tag != null) {
                 goOnIn(next);
@@ -448,6 +452,8 @@ public final class Transactions {
         } else if (transaction.stage == Stage.BARE) {
             endBare(transaction, then);
         } else if (block.isOpen()) {
+            // Ahead of the other checks, so that it goes in the statements' packet.
+            transaction.standbys.askBehind(host::report);
             Runnable clear = () -> checkError(transaction, () -> awaitClearance(transaction, then));
             if (transaction.work.hasSnapshot()) {
                 Consumer<Diagnostic> refused = refusal -> withdraw(transaction, refusal, then);
@@ -472,7 +478,8 @@ public final class Transactions {
     }
 
     /** For a client that asks for its replies in the middle of a request. */
-    public void checkNeighbours(Transaction transaction, Runnable then) {
+    public void checkMidway(Transaction transaction, Runnable then) {
+        transaction.standbys.noteShown();
         if (transaction.stage == Stage.OPEN && transaction.work.hasSnapshot()) {
             OtherCopies.check(transaction, replies, then, then, refusal -> withdraw(transaction, refusal, then));
         } else {
@@ -518,6 +525,7 @@ public final class Transactions {
                 host.report(failure);
             }
             Runnable cleared = () -> {
+                transaction.clearance.noteConfirmed();
                 if (transaction.clearance.isAllInBothStores()) {
                     transaction.namedRows.noteAllSettled();
                 }

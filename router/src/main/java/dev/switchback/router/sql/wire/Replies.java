@@ -71,7 +71,7 @@ public final class Replies {
         return holdUpTo(MOST_HELD_BYTES);
     }
 
-    /** The same for {@code EarlyRows}, so that few results need its second connection, and those few questions. */
+    /** The same for checks that take a second connection, so that few results need one, and those few questions. */
     public void holdForChecks() {
         var _ = holdUpTo(BYTES_FOR_A_CHECK);
     }

@@ -23,7 +23,7 @@ public final class StandbyConfirmer implements Upstream.Listener {
     private static final Duration LINGERS = Duration.ofSeconds(2);
 
     /** A promoted standby can confirm nothing that its primary showed, so the run counts too. */
-    record Key(Destination.Server server, String run, String user) {}
+    record Key(Destination.Server server, String run, String user, boolean insists) {}
 
     /** All who have asked since the last commit began. The login is the latest one's, as a password may have been changed. */
     private record Round(StoreLogin login, Destination store, String awaitSql, CompletableFuture<Boolean> confirmed) {}
@@ -42,11 +42,15 @@ public final class StandbyConfirmer implements Upstream.Listener {
         this.loop = new Loop(near.thread(), this::advance, _ -> giveUp());
     }
 
-    /** From any session's thread. False if no commit that began after this call has been confirmed in time, in that run. */
-    public static CompletableFuture<Boolean> confirm(StoreLogin login, Destination store, String run, String awaitSql) {
+    /**
+     * From any session's thread. False if no commit that began after this call has been confirmed in time, in that run.
+     *
+     * @param insists it waits even if the server's own commits do not
+     */
+    public static CompletableFuture<Boolean> confirm(StoreLogin login, Destination store, String run, String awaitSql, boolean insists) {
         Map<Key, StandbyConfirmer> all = login.endpoints().confirmers;
         StandbyConfirmer confirmer = all.computeIfAbsent(
-                new Key(store.server(), run, login.user()), key -> new StandbyConfirmer(key, all, login.loop()));
+                new Key(store.server(), run, login.user(), insists), key -> new StandbyConfirmer(key, all, login.loop()));
         CompletableFuture<Boolean> own = new CompletableFuture<>();
         confirmer.loop.soon(() -> confirmer.join(new Round(login, store, awaitSql, own)));
         return own;
@@ -96,7 +100,9 @@ public final class StandbyConfirmer implements Upstream.Listener {
         on.run("BEGIN ISOLATION LEVEL READ COMMITTED");
         // Only a warning tells that the wait was cancelled.
         on.run("SET LOCAL client_min_messages = warning");
-        on.run(WAITS_FOR_STANDBYS);
+        if (key.insists()) {
+            on.run(WAITS_FOR_STANDBYS);
+        }
         on.run(round.awaitSql());
         Answer run = on.run(Upstream.STARTED_AT);
         Answer committed = on.run("COMMIT").onNotice(notice -> {

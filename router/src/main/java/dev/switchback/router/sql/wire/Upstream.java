@@ -96,8 +96,11 @@ public final class Upstream extends ChannelInboundHandlerAdapter implements Mess
     /** Its settings may no longer be those that the store saw when it was entered. */
     public boolean hasOwnSettings;
 
-    /** Its commits wait for synchronous standbys, as far as it has heard. So what it shows before a commit has to wait for those too. */
-    public boolean awaitsStandbys;
+    /** The server's last answer. What the session shows before a commit of its own then has to wait for those. */
+    public boolean namesStandbys;
+
+    /** The session has set its commits to wait for them, which counts even if the server's own do not. */
+    public boolean insistsOnStandbys;
 
     Upstream(Loop loop, SessionMemory memory, Listener listener, Endpoint endpoint, ServerLogin.Established login) {
         this.loop = loop;

@@ -414,25 +414,45 @@ class CancelledCommitTest {
     }
 
     @Test
-    void aSessionOfThePortEntersAgainWhenStandbysAreNamedOrNoLongerAre() throws Throwable {
+    void aReadersCommitWaitsUnlessTheAgentsCommitsDoNotEither() throws Throwable {
         OwnServers.run(() -> {
-            try (Rig rig = new Rig(ITEMS + COMMITS_AT_ONCE, TABLES).adopt();
-                    PortSession port = new PortSession(rig.database, "main")) {
-                JsonNode firstGate = port.enter().get("gate");
-                for (boolean named : List.of(true, false, true, false)) {
-                    waitForStandby(rig.database, named);
-                    rig.look();
+            try (Rig rig = new Rig(ITEMS, TABLES).adopt()) {
+                waitForStandby(rig.database, true);
+                assertThat(readersCommit(rig, "SET synchronous_commit = off")).isEqualTo("on true");
+                assertThat(readersCommit(rig, "SET synchronous_commit = local")).isEqualTo("on true");
 
-                    GateTest.assertFails(port::begin, "3F000");
-                    port.run("ROLLBACK");
-                    assertThat(port.enter().get("checks_every_commit").asBoolean())
-                            .isEqualTo(named);
-                    rig.look();
-                    port.begin().run("ROLLBACK");
-                }
-                assertThat(port.enter().get("gate")).isEqualTo(firstGate);
+                String database = "DATABASE " + rig.database.texts("SELECT current_database()").getFirst();
+                chooseDefault(rig, database, "off");
+                assertThat(readersCommit(rig, "")).isEqualTo("on true");
+                chooseDefault(rig, database, "remote_apply");
+                assertThat(readersCommit(rig, "SET synchronous_commit = off")).isEqualTo("remote_apply true");
+                chooseDefault(rig, database, "local");
+                assertThat(readersCommit(rig, "")).isEqualTo("local false");
+                assertThat(readersCommit(rig, "SET synchronous_commit = on")).isEqualTo("on true");
+                chooseDefault(rig, database, "on");
+                chooseDefault(rig, "ROLE application", "local");
+                assertThat(readersCommit(rig, "")).isEqualTo("on true");
+                waitForStandby(rig.database, false);
             }
         });
+    }
+
+    private static void chooseDefault(Rig rig, String holder, String value) throws SQLException {
+        rig.database.alterAsSuperuser(
+                "SET synchronous_commit = local; ALTER " + holder + " SET synchronous_commit = " + value);
+    }
+
+    /** Its setting, and whether it has logged anything. */
+    private static String readersCommit(Rig rig, String first) throws SQLException {
+        try (Connection connection = rig.database.connectApplication();
+                Statement statement = connection.createStatement()) {
+            statement.execute(first);
+            statement.execute(NAMES.fill("BEGIN; SELECT ${sql}.before_commit()"));
+            ResultSet found = statement.executeQuery(
+                    "SELECT current_setting('synchronous_commit') || ' ' || (pg_current_xact_id_if_assigned() IS NOT NULL)");
+            found.next();
+            return found.getString(1);
+        }
     }
 
     private static void waitForStandby(Database database, boolean waits) throws Exception {

@@ -24,7 +24,7 @@ class OutsidersTest {
                 .start()
                 .fill()) {
             try (PortSession migration = new PortSession(rig.old.connectOwner(), "main", Fixtures.DATASET)) {
-                assertThat(migration.enter().get("checks_every_commit").asBoolean())
+                assertThat(migration.enter().get("checks_reads").asBoolean())
                         .isTrue();
                 commit(migration, """
                         CREATE TABLE note (account int REFERENCES account ON DELETE CASCADE) PARTITION BY LIST (account);

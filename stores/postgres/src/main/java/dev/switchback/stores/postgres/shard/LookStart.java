@@ -37,7 +37,6 @@ public record LookStart(long number, Present present, OwnZone zone) {
             boolean deferredDrops,
             boolean spent,
             boolean cascadeStop,
-            boolean gateIsBehind,
             boolean restored,
             boolean overhauled,
             OwnZone zone) {}
@@ -87,9 +86,6 @@ public record LookStart(long number, Present present, OwnZone zone) {
         if (due.cascadeStop()) {
             PinnedViews.mendCascadeStop(session, names);
         }
-        if (due.gateIsBehind()) {
-            session.execute(template.fill("SELECT ${code}.follow_standbys()"));
-        }
         if (due.partitions()) {
             Partitions.follow(session, names);
         }
@@ -105,7 +101,6 @@ public record LookStart(long number, Present present, OwnZone zone) {
                 || due.deferredDrops()
                 || due.spent()
                 || due.cascadeStop()
-                || due.gateIsBehind()
                 || (due.partitions() && Partitions.areBehind(session, names))
                 || new Skips(names).areAhead(session);
     }
@@ -120,7 +115,6 @@ public record LookStart(long number, Present present, OwnZone zone) {
                         "overhauled",
                         noticesRestores ? names.template().render("codegen/drift/least_epoch#due") : "false")
                 .with("cascadeStop", PinnedViews.cascadeStopIsLost(names))
-                .with("gateIsBehind", names.template().render("codegen/capture/gate#is_behind_standbys"))
                 .with("spent", new SpentCode(names).due())
                 .with("shelf", DeferredDrops.due());
         return session.records(template.render("shard/looks#due"), Due.class).getFirst();

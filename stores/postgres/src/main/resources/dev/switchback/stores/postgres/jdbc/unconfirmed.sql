@@ -56,10 +56,21 @@ BEGIN
 END $switchback$;
 GRANT EXECUTE ON FUNCTION ${sql}.doubt TO PUBLIC;
 
--- A commit waits only if its transaction has logged something, which an application may have no right to do.
+-- Has the commit wait for the standbys as an acknowledged write's would, though its session or its role has chosen not to. Only a
+-- `local` that holds for the agents too spares it. A commit waits only if it has logged something, which an application may have no right to do.
 CREATE OR REPLACE FUNCTION ${sql}.await_standbys() RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $switchback$
 BEGIN
+  IF current_setting('synchronous_commit') IN ('off', 'local') THEN
+    IF set_config('synchronous_commit', NULL, true) = 'local' THEN
+      IF (SELECT source IN ('configuration file', 'command line', 'global', 'database') FROM pg_show_all_settings() WHERE name = 'synchronous_commit') THEN
+        RETURN;
+      END IF;
+    END IF;
+    PERFORM set_config('synchronous_commit', 'on', true) WHERE current_setting('synchronous_commit') IN ('off', 'local');
+  END IF;
   PERFORM pg_logical_emit_message(true, 'switchback', '');
+  -- Only a warning tells that the wait was cancelled.
+  PERFORM set_config('client_min_messages', 'warning', true) WHERE current_setting('client_min_messages') = 'error';
 END $switchback$;
 GRANT EXECUTE ON FUNCTION ${sql}.await_standbys TO PUBLIC;
 

@@ -14,7 +14,7 @@ ${zone}
 ) z) AS zone, ${shelf} AS deferred_drops, ${spent} AS spent,
  ${restored} AS restored, ${overhauled} AS overhauled, (
 ${cascadeStop}
-) AS cascade_stop, ${gateIsBehind} AS gate_is_behind FROM ${state}.state
+) AS cascade_stop FROM ${state}.state
 
 -- name: restored
 -- No run has this name, so it asks only about the place.

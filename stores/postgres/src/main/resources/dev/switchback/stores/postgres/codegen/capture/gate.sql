@@ -11,14 +11,9 @@
 SELECT quote_ident(nspname) AS gate FROM pg_namespace
 WHERE nspname > ${gatePrefix} AND nspname < ${gatePrefix} || 'g' AND substr(nspname, length(${gatePrefix}) + 1) ~ '^[0-9a-f]{7}$'
 
--- name: is_behind_standbys
-to_regproc(${codeName} || '.follow_standbys') IS NOT NULL
-AND EXISTS (SELECT FROM (${gates}) g WHERE (gate ~ '[89a-f][0-9a-f]{6}"?$') <> (current_setting('synchronous_standby_names') <> ''))
-
 -- name: functions
--- The first digit says whether the server had synchronous standbys, so that a look can tell when that has changed.
 CREATE FUNCTION ${code}.new_gate_name() RETURNS text
-RETURN quote_ident(${gatePrefix} || CASE current_setting('synchronous_standby_names') WHEN '' THEN '0' ELSE '8' END || left(gen_random_uuid()::text, 6));
+RETURN quote_ident(${gatePrefix} || left(gen_random_uuid()::text, 7));
 
 -- The right to insert is what lets a role lock it in ROW EXCLUSIVE mode. It has no rows, and can take none.
 DO $switchback$ BEGIN
@@ -68,25 +63,6 @@ EXCEPTION WHEN OTHERS THEN
   END IF;
 END $switchback$;
 
--- A session learns as it enters whether an error or a large result must wait for standbys. The turn itself need not, and they may be away.
--- Only the first digit changes, so a standby that comes and goes leaves the schemas as they were.
-CREATE FUNCTION ${code}.follow_standbys() RETURNS void LANGUAGE plpgsql SET lock_timeout = '200ms' AS $switchback$
-DECLARE
-  _gate text;
-  _name text;
-BEGIN
-  PERFORM set_config('synchronous_commit', 'local', true), pg_advisory_xact_lock(${gateLock});
-  FOR _gate IN ${gates} LOOP
-    _name := regexp_replace(_gate, '.([0-9a-f]{6}"?)$', CASE current_setting('synchronous_standby_names') WHEN '' THEN '0' ELSE '8' END || '\1');
-    CONTINUE WHEN _name = _gate;
-    EXECUTE format('ALTER SCHEMA %s RENAME TO %s', _gate, _name);
-  END LOOP;
-EXCEPTION WHEN OTHERS THEN
-  IF SQLSTATE <> '55P03' AND ${eventTriggers} IS NULL THEN
-    RAISE;
-  END IF;
-END $switchback$;
-
 -- The other datasets that have been in a move here. Any role could make such a schema, so only our own role's count.
 CREATE OR REPLACE FUNCTION ${sql}.neighbours() RETURNS SETOF text
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $switchback$
@@ -110,10 +86,10 @@ BEGIN
   admission := ${code}.standing_for_port() || jsonb_build_object(
     'gate', _gate || '.gate', 'has_neighbours', EXISTS (SELECT FROM ${sql}.neighbours()), 'keeps_new_tables', ${isOldStore}, 'names_rows', ${isOldOfGroup},
     'type_numbers', (SELECT md5(string_agg(digest, '' ORDER BY place, origin)) FROM ${state}.type_numbers WHERE home = tableoid),
-    'awaits_standbys', current_setting('synchronous_standby_names') <> '' AND current_setting('synchronous_commit') NOT IN ('off', 'local'),
     'commit_check', to_regtype(${sqlName} || '.commit_check')::oid::bigint,
-    'checks_every_commit', ${isOldOfGroup} OR current_setting('synchronous_standby_names') <> ''
-                           OR current_setting('default_transaction_isolation') NOT LIKE 'read%committed');
+    'checks_reads', ${isOldOfGroup} OR current_setting('default_transaction_isolation') NOT LIKE 'read%committed',
+    -- For the routers of 0.7, which have no other way to meet a standby that is named later.
+    'checks_every_commit', true);
   -- Names go as hex, since the session may have any encoding.
   SELECT coalesce(json_object_agg(t.oid, encode(convert_to(format('%I.%I', nspname, t.typname), 'UTF8'), 'hex')), '{}'),
          -- The binary form of these holds other types' numbers.
@@ -141,21 +117,16 @@ ${requireOnlyMembers}
   END IF;
 ${packAhead}
   IF current_setting('synchronous_standby_names') <> '' THEN
-    PERFORM pg_logical_emit_message(true, 'switchback', '');
-    -- Only a warning tells that the wait was cancelled.
-    PERFORM set_config('client_min_messages', 'warning', true) WHERE current_setting('client_min_messages') = 'error';
+    PERFORM ${sql}.await_standbys();
   END IF;
   RETURN _writer;
 END $switchback$;
 
 -- A lone read is spared that call while its session knows of no standby. Its COMMIT then has a parameter of this domain, which the
--- server checks after the read. So the first standby counts at once, with no statement more.
+-- server checks after the read. So a standby counts even if it was named during the read.
 CREATE OR REPLACE FUNCTION ${sql}.meet_standbys() RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $switchback$
 BEGIN
   PERFORM ${sql}.before_commit();
-  IF current_setting('synchronous_commit') NOT IN ('off', 'local') THEN
-    RAISE INFO SQLSTATE 'SB009' USING MESSAGE = 'switchback: the server has synchronous standbys';
-  END IF;
   RETURN true;
 END $switchback$;
 
