@@ -171,7 +171,7 @@ final class Conversation implements Transactions.Host {
             return;
         }
         if (!paused && !inbox.isMidMessage() && !replies.isMidMessage()) {
-            transactions.refuseUncleared(transaction, refusal, this::resume);
+            transactions.refuseUncleared(transaction, refusal, this::resumeEagerly);
         } else if (!paused || copying || replies.isFull()) {
             close(transaction.stage.isUncommitted() ? refusal : PortErrors.unknownOutcome(refusal.message()));
         }
@@ -339,7 +339,7 @@ final class Conversation implements Transactions.Host {
                 mistake.ifPresent(transactions::refuse);
                 resume();
             });
-        } else if (transactions.awaitsDefaultModes(server, entry)) {
+        } else if (transactions.awaitsLeaveToResend(server) || transactions.awaitsDefaultModes(server, entry)) {
             inbox.giveBack(message);
         } else {
             Transaction transaction = transactions.openFor(statement, message.isOnlyPiece(), server, entry);
@@ -356,7 +356,7 @@ final class Conversation implements Transactions.Host {
                     transaction.standbys.askAhead(!statement.onlyCounts(), this::report);
                 }
             }
-            keepText(message, statement, transaction);
+            noteEffects(message, statement, transaction);
             transaction.namedRows.note(message, prepared);
             prepared.forward(message, statement, transaction);
             if (runs) {
@@ -401,19 +401,14 @@ final class Conversation implements Transactions.Host {
         types.rows().endResult();
     }
 
-    private void keepText(Message message, Statement statement, Transaction transaction) {
-        if (transaction.texts == null) {
-            return;
-        }
-        if (!inbox.hasReplay() || (runs(message) && !statement.kind().takesSnapshot())) {
-            transaction.texts = null;
-        } else if (message.type() == Frontend.QUERY || message.type() == Frontend.BIND) {
-            CharSequence text = prepared.textOf(message);
-            if (text == null) {
-                transaction.texts = null;
-            } else {
-                transaction.texts.add(text);
-            }
+    private void noteEffects(Message message, Statement statement, Transaction transaction) {
+        boolean hasText = message.type() == Frontend.QUERY || message.type() == Frontend.BIND;
+        if (hasText || message.type() == Frontend.FUNCTION_CALL) {
+            transaction.effects.note(
+                    statement,
+                    hasText ? prepared.textOf(message) : null,
+                    carried.isChangedBy(statement),
+                    inbox.hasReplay());
         }
     }
 
@@ -445,6 +440,8 @@ final class Conversation implements Transactions.Host {
         server.hasOwnSettings |= transaction.work.changesSession();
         server.readsCommitted &= !transaction.work.changesSession();
         if (kind.mayTouchRows()) {
+            transaction.clearance.noteSource(
+                    statement.onlyMovesCursors() && !transactions.block().isOpen());
             transaction.clearance.noteSent(kind == Kind.READ || transaction.stage == Stage.BARE);
         }
         if (transaction.stage == Stage.BARE) {

@@ -37,7 +37,11 @@ final class StandInRouter implements Databases, Database, Room, Roster, Neighbou
     volatile String beforeCommitSql = "SELECT true";
     volatile Entry.AroundProcedure aroundProcedure;
     volatile Entry.Standbys standbys = new Entry.Standbys("SHOW synchronous_standby_names", "SELECT", 0);
+    volatile Entry.ReadChecks readChecks = Entry.ReadChecks.NONE;
     volatile String outwaitOrphansSql = "SELECT";
+
+    /** The names of the calls that are all answered "no". */
+    final Set<String> denied = ConcurrentHashMap.newKeySet();
 
     private final List<Runnable> watchers = new CopyOnWriteArrayList<>();
     private final Map<String, BlockingQueue<CompletableFuture<Object>>> held = new ConcurrentHashMap<>();
@@ -71,6 +75,9 @@ final class StandInRouter implements Databases, Database, Room, Roster, Neighbou
     @SuppressWarnings("unchecked")
     private <T> CompletableFuture<T> call(String name, T usually) {
         calls.add(name);
+        if (denied.contains(name)) {
+            return CompletableFuture.supplyAsync(() -> (T) Boolean.FALSE);
+        }
         if (!holding.remove(name)) {
             return CompletableFuture.supplyAsync(() -> usually);
         }
@@ -275,7 +282,7 @@ final class StandInRouter implements Databases, Database, Room, Roster, Neighbou
 
         @Override
         public ReadChecks readChecks() {
-            return ReadChecks.NONE;
+            return readChecks;
         }
 
         @Override

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param changesSession running it may change what the session takes to its next server
  * @param callsFunction its text shows a call that may do more than read
  * @param onlyCounts it is all plain writes, which give no rows
+ * @param onlyMovesCursors it is all FETCH, MOVE and CLOSE
  * @param settingParameters the numbers of the parameters that name a setting which it makes
  * @param deallocates the prepared statements that it drops, or {@link #ALL}
  * @param executes the prepared statements that it runs
@@ -25,6 +26,7 @@ public record Statement(
         boolean changesSession,
         boolean callsFunction,
         boolean onlyCounts,
+        boolean onlyMovesCursors,
         List<Integer> settingParameters,
         List<String> deallocates,
         List<String> executes,
@@ -109,6 +111,7 @@ public record Statement(
                 modes,
                 false,
                 changesSession,
+                false,
                 false,
                 false,
                 List.of(),

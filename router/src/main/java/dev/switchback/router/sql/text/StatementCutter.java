@@ -33,6 +33,7 @@ public final class StatementCutter {
     private static final Set<String> ENCODINGS_THAT_HIDE_ASCII =
             Set.of("SJIS", "SHIFT_JIS_2004", "BIG5", "GBK", "GB18030", "UHC", "JOHAB");
     private static final Set<String> MAY_EXECUTE = Set.of("execute", "explain", "create");
+    private static final Set<String> OF_CURSORS = Set.of("fetch", "move", "close");
     private static final Set<String> PLAIN_WRITES = Set.of("insert", "update", "delete");
     private static final Pattern END = Pattern.compile("\\w+(?: work| transaction)?(?: and(?: no)? chain)?");
 
@@ -59,6 +60,7 @@ public final class StatementCutter {
     private List<String> modes = List.of();
     private boolean mustPrecedeSnapshot;
     private boolean mayGiveRows;
+    private boolean goesBeyondCursors;
     private List<String> deallocates = List.of();
     private List<String> executes = List.of();
     private List<SavepointStep> savepoints = List.of();
@@ -226,6 +228,7 @@ public final class StatementCutter {
     private void addToRun() {
         Kind own = kindOfStatement();
         mayGiveRows |= returns || !PLAIN_WRITES.contains(words.getFirst());
+        goesBeyondCursors |= !OF_CURSORS.contains(words.getFirst());
         mustPrecedeSnapshot |= own == Kind.SETUP
                 && words.stream().anyMatch(word -> word.equals("lock") || word.startsWith("transaction"))
                 && ownSavepointTag().isEmpty();
@@ -299,6 +302,7 @@ public final class StatementCutter {
                 clues.takeChanges() || prepares != null,
                 clues.takeCalls(),
                 kind == Kind.WRITE && !mayGiveRows,
+                !goesBeyondCursors,
                 clues.takeSettingParameters(),
                 deallocates,
                 executes,
@@ -306,7 +310,7 @@ public final class StatementCutter {
                 prepares);
         kind = null;
         savepointTag = "";
-        mustPrecedeSnapshot = mayGiveRows = false;
+        mustPrecedeSnapshot = mayGiveRows = goesBeyondCursors = false;
         deallocates = List.of();
         executes = List.of();
         savepoints = List.of();

@@ -23,6 +23,12 @@ import org.jspecify.annotations.Nullable;
 public final class Clearance {
     private record Waiter(Runnable cleared, Consumer<Diagnostic> refused) {}
 
+    private enum Source {
+        UNKNOWN,
+        HELD_CURSORS,
+        TABLES
+    }
+
     private final Loop loop;
     private final Entry entry;
     private final Upstream server;
@@ -40,6 +46,7 @@ public final class Clearance {
     private long askedToConfirm;
     private long confirmed;
 
+    private Source source = Source.UNKNOWN;
     private boolean asksAhead;
     private boolean insists;
     private @Nullable Waiter waiter;
@@ -59,6 +66,15 @@ public final class Clearance {
             due = showsResults ? reads : due;
             asksAhead |= showsResults;
         }
+    }
+
+    /**
+     * For each statement. Outside a block only held cursors can be read, whose rows were cleared when they were declared.
+     *
+     * @param isOfHeldCursors it reads nothing else
+     */
+    public void noteSource(boolean isOfHeldCursors) {
+        source = isOfHeldCursors && !server.hasUnclearedCommit && source != Source.TABLES ? Source.HELD_CURSORS : Source.TABLES;
     }
 
     public void noteCount() {
@@ -110,7 +126,7 @@ public final class Clearance {
     }
 
     boolean isInBothStores() {
-        return cleared >= due;
+        return cleared >= due || source == Source.HELD_CURSORS;
     }
 
     /** Its counts of changed rows too, which need not wait yet. */
@@ -144,6 +160,10 @@ public final class Clearance {
     /** After a refusal because the new store is down, for reads that may have met an unsettled write. */
     void insist(Runnable then, Consumer<Diagnostic> otherwise) {
         insists = true;
+        askAgain(then, otherwise);
+    }
+
+    void askAgain(Runnable then, Consumer<Diagnostic> otherwise) {
         refusal = null;
         asked = cleared;
         await(then, otherwise);

@@ -71,8 +71,8 @@ public final class Transaction {
     Manner manner = Manner.PLAIN;
     Isolation isolation = Isolation.UNASKED;
 
-    /** Its statements, for as long as it may turn out to be a lone read that can run again. */
-    public @Nullable List<CharSequence> texts;
+    /** Of its present request. */
+    public LastingEffects effects = new LastingEffects();
 
     /** Why its procedure has been put in a block, though it may try to commit. */
     @Nullable

@@ -17,6 +17,7 @@ import dev.switchback.router.sql.wire.Upstream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Commits or rolls back one transaction, and waits for all that must come before its client hears of that. */
@@ -37,7 +38,7 @@ public final class TransactionEnd {
         void failed(Diagnostic error);
 
         /** Says whether the transaction has been taken back, to run again where the authority now is. */
-        boolean startsOver(Diagnostic refusal);
+        boolean startsOver();
 
         /** Says whether it has been taken back, to run again for an {@link UnsettledReadCheck}. */
         boolean startsOverWatched();
@@ -171,13 +172,12 @@ public final class TransactionEnd {
                         commit.run();
                         return;
                     }
-                    UnsettledReadCheck.askIfRepeatable(transaction, repeatable -> {
-                        if (repeatable) {
-                            commit.run();
-                        } else {
-                            transaction.clearance.insist(commit, this::refuseUncleared);
-                        }
-                    });
+                    Runnable insist = () -> transaction.clearance.insist(commit, this::refuseUncleared);
+                    if (inBlock) {
+                        insist.run();
+                    } else {
+                        UnsettledReadCheck.askIfRepeatable(transaction, repeatable -> (repeatable ? commit : insist).run());
+                    }
                 },
                 _ -> refuseUncleared(refusal));
     }
@@ -328,13 +328,22 @@ public final class TransactionEnd {
 
     /** Rolls back, since the client may not see what it read. The server is quiet. */
     void refuseUncleared(Diagnostic why) {
-        if (!host.startsOver(why)) {
-            withdraw(why);
-            rollBack();
+        Consumer<Diagnostic> withdrawn = refusal -> withdrawUndone(refusal, this::rollBack);
+        new Uncleared(transaction, replies, host::startsOver, this::sendCommit, withdrawn).meet(why);
+    }
+
+    /** The refusal says that the request had no effect. */
+    private void withdrawUndone(Diagnostic refusal, Runnable then) {
+        if (transaction.effects.areLikely()) {
+            host.close(PortErrors.notUndone(refusal));
+        } else {
+            withdraw(refusal);
+            then.run();
         }
     }
 
     private void withdraw(Diagnostic why) {
+        server.hasUnclearedCommit |= !transaction.stage.isUncommitted() && transaction.stage != Stage.ROLLED_BACK;
         replies.withdrawResults();
         transaction.work.noteWithdrawn();
         transaction.clearance.noteWithdrawn();
@@ -481,8 +490,7 @@ public final class TransactionEnd {
             transaction.clearance.noteWithdrawn();
             finish(tag);
         } else {
-            withdraw(refusal);
-            finish(null);
+            withdrawUndone(refusal, () -> finish(null));
         }
     }
 

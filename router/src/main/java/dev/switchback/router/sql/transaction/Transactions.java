@@ -22,7 +22,6 @@ import dev.switchback.router.sql.wire.Loop;
 import dev.switchback.router.sql.wire.PortErrors;
 import dev.switchback.router.sql.wire.Replies;
 import dev.switchback.router.sql.wire.Upstream;
-import java.util.ArrayList;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +73,9 @@ public final class Transactions {
     private boolean hasAskedModes;
     private boolean hasOutwaitedOrphans;
 
+    /** Of a transaction whose server was lost, until the next one has shown that it may run again. */
+    private @Nullable LastingEffects unproven;
+
     public Transactions(Loop loop, SessionParts parts, Host host) {
         this.loop = loop;
         this.seat = parts.seat();
@@ -105,6 +107,10 @@ public final class Transactions {
         tries = 0;
         hasLostServer = hasAskedModes = hasOutwaitedOrphans = nextIsWatched = runsAgain = false;
         blockless = null;
+        unproven = null;
+        if (open != null) {
+            open.effects = new LastingEffects();
+        }
         endReplay();
     }
 
@@ -123,7 +129,6 @@ public final class Transactions {
         if (open == null) {
             open = new Transaction(loop, server, entry, new Clearance(loop, entry, server, seat::confirmReads));
             open.manner = nextIsWatched ? Manner.WATCHED : Manner.PLAIN;
-            open.texts = entry.mode() == Entry.Mode.OLD && !block.isOpen() ? new ArrayList<>(1) : null;
             nextIsWatched = false;
             blockAtStart = block;
             replies.beginTransaction(runsAgain);
@@ -160,6 +165,24 @@ public final class Transactions {
         if (error.is(SqlState.QUERY_CANCELED) || !startsOver(true)) {
             host.report(error);
         }
+    }
+
+    /** Says whether the server has to be asked if what was under way on a lost one may run again, and so the message must come again. */
+    public boolean awaitsLeaveToResend(Upstream server) {
+        if (unproven == null) {
+            return false;
+        }
+        host.pause();
+        Answer any = unproven.ask(server);
+        server.whenQuiet(() -> {
+            if (any.isFalse()) {
+                unproven = null;
+                host.resume();
+            } else {
+                host.close(PortErrors.STORE_LOST);
+            }
+        });
+        return true;
     }
 
     /**
@@ -537,16 +560,24 @@ public final class Transactions {
 
     /** The client may not see what the open transaction has read, so that runs again elsewhere, or fails. */
     public void refuseUncleared(Transaction transaction, Diagnostic refusal, Runnable then) {
-        if (refusal.equals(PortErrors.ONE_COPY) && transaction.stage == Stage.OPEN) {
-            host.pause();
-            Consumer<Diagnostic> refused = why -> withdraw(transaction, why, then);
-            UnsettledReadCheck.ofTables(transaction, () -> transaction.clearance.insist(then, refused), refused);
-        } else if (!startsOverElsewhere(refusal)) {
+        host.pause();
+        Uncleared uncleared =
+                new Uncleared(transaction, replies, () -> startsOver(true), then, why -> withdraw(transaction, why, then));
+        if (transaction.stage != Stage.OPEN) {
             withdraw(transaction, refusal, then);
+        } else if (refusal.equals(PortErrors.ONE_COPY)) {
+            UnsettledReadCheck.ofTables(
+                    transaction, () -> transaction.clearance.insist(then, uncleared::meet), uncleared::meet);
+        } else {
+            uncleared.meet(refusal);
         }
     }
 
     private void withdraw(Transaction transaction, Diagnostic refusal, Runnable then) {
+        if (transaction.effects.areLikely()) {
+            host.close(PortErrors.notUndone(refusal));
+            return;
+        }
         replies.withdrawResults();
         transaction.work.noteWithdrawn();
         host.forgetReplies();
@@ -556,10 +587,6 @@ public final class Transactions {
         transaction.server.abandon();
         transaction.server.abort();
         transaction.server.whenQuiet(then);
-    }
-
-    private boolean startsOverElsewhere(Diagnostic refusal) {
-        return refusal.equals(PortErrors.NOT_VOUCHED) && startsOver(true);
     }
 
     private TransactionEnd ending(
@@ -595,8 +622,8 @@ public final class Transactions {
             }
 
             @Override
-            public boolean startsOver(Diagnostic refusal) {
-                return startsOverElsewhere(refusal);
+            public boolean startsOver() {
+                return Transactions.this.startsOver(true);
             }
 
             @Override
@@ -629,6 +656,7 @@ public final class Transactions {
             // Once only, since the transaction may be what brings the server down.
             boolean resends = mayGoOn && !hasLostServer && carried.anchorUnasked() == null;
             hasLostServer = true;
+            unproven = open != null && open.effects.hasRun() ? open.effects : null;
             if (!resends || !startsOver(false)) {
                 host.close(said == null ? PortErrors.STORE_LOST : said);
             }

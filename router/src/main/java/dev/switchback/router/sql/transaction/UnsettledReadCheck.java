@@ -6,7 +6,7 @@ import dev.switchback.router.sql.Entry;
 import dev.switchback.router.sql.transaction.Work.Effect;
 import dev.switchback.router.sql.wire.Answer;
 import dev.switchback.router.sql.wire.Upstream;
-import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -63,17 +63,15 @@ final class UnsettledReadCheck {
 
     /** Says whether nobody could tell if it ran a second time. */
     static void askIfRepeatable(Transaction transaction, Consumer<Boolean> then) {
-        List<CharSequence> texts = transaction.texts;
-        if (texts == null || transaction.work.changesSession()) {
+        Optional<String> queries = transaction.effects.queries();
+        if (queries.isEmpty() || transaction.work.changesSession()) {
             then.accept(false);
             return;
         }
-        Answer effect = transaction.server.run(
-                "SELECT " + transaction.entry.readChecks().mayHaveEffect(),
-                String.join(
-                        "\n",
-                        texts.stream().map(CharSequence::toString).distinct().toList()));
-        transaction.server.whenQuiet(() -> then.accept(effect.isFalse()));
+        Upstream server = transaction.server;
+        Answer effect = server.run("SELECT " + transaction.entry.readChecks().mayHaveEffect(), queries.get());
+        Answer lasting = transaction.effects.ask(server);
+        server.whenQuiet(() -> then.accept(effect.isFalse() && lasting.isFalse()));
     }
 
     /** Clears an open transaction if it can. If the question fails it, the client must hear of that, or its COMMIT would give no error. */

@@ -77,6 +77,15 @@ public final class PortErrors {
                 "the transaction may or may not have been applied: " + why.replaceFirst("^switchback: ", ""));
     }
 
+    /** In place of a refusal that says "no effect". */
+    public static Diagnostic notUndone(Diagnostic refusal) {
+        return of(
+                SqlState.ADMIN_SHUTDOWN,
+                "the session ends, since a result cannot be shown, and its statement may have moved a cursor, changed an advisory"
+                        + " lock or acted outside the database; connect again. The cause: "
+                        + refusal.message().replaceFirst("^switchback: ", ""));
+    }
+
     public static Diagnostic cannotFollow(String anchor) {
         return of(
                 SqlState.ADMIN_SHUTDOWN,

@@ -90,6 +90,9 @@ public final class Upstream extends ChannelInboundHandlerAdapter implements Mess
     /** A read of this session's has reached a volatile function that its text did not show. */
     public boolean hidesCalls;
 
+    /** A commit's results were withheld, so a cursor that it declared may hold rows that nobody may see yet. */
+    public boolean hasUnclearedCommit;
+
     /** That was its default level when it was last asked, and no statement has been seen to change the session since. */
     public boolean readsCommitted;
 
