@@ -277,7 +277,7 @@ class HandoffTest extends PortFixture {
             client.ask("BEGIN; SELECT 1");
             router.detachTo(otherHost());
 
-            assertThat(client.read()).isEqualTo("E:08006 closed");
+            assertThat(client.read()).isEqualTo("E:57P01 closed");
         }
     }
 

@@ -148,7 +148,7 @@ class LastingEffectsTest extends PortFixture {
             await(() -> router.entries.get() > 1);
             blocker.createStatement().execute("SELECT pg_advisory_unlock(2)");
 
-            assertThat(client.read()).endsWith("E:08006 closed");
+            assertThat(client.read()).endsWith("E:57P01 closed");
             assertThat(runs()).isEqualTo("1");
         }
     }

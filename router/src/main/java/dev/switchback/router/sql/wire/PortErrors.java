@@ -28,8 +28,10 @@ public final class PortErrors {
 
     public static final Diagnostic UNSUPPORTED_ENDING =
             of(SqlState.FEATURE_NOT_SUPPORTED, "the port takes no two-phase commit");
+
+    /** Not 08006, which drivers also make up for a commit whose reply was lost. */
     public static final Diagnostic STORE_LOST =
-            of(SqlState.CONNECTION_FAILURE, "the connection to the store was lost; the transaction had no effect");
+            of(SqlState.ADMIN_SHUTDOWN, "the connection to the store was lost; the transaction had no effect");
     public static final Diagnostic NOT_VOUCHED = of(
             SqlState.SERIALIZATION_FAILURE,
             "the store has lost the authority; the transaction had no effect, so try it again");

@@ -47,6 +47,12 @@ public final class Errors {
     private static final Pattern OF_CATALOG_CHANGES =
             Pattern.compile("^(cache lookup failed|could not open|tuple concurrently|cached plan)");
 
+    /** The server's routines that give a code which could be a record's, for what is wrong with the server. No language changes their names. */
+    private static final String OF_CACHED_PLANS = "RevalidateCachedQuery";
+
+    private static final String OF_RECOVERY = "get_relation_info";
+    private static final Set<String> OF_WRAPAROUND = Set.of("GetNewTransactionId", "GetNewMultiXactId");
+
     private static final String UNDEFINED_FUNCTION = "42883";
     private static final Pattern READS_KEYS = Pattern.compile("\\.(keys|one_key)_of\\(");
 
@@ -70,6 +76,7 @@ public final class Errors {
         if (server == null
                 || failure.kind() != Kind.FAILED
                 || !OF_ODD_VALUES.contains(failure.code())
+                || OF_CACHED_PLANS.equals(server.getRoutine())
                 || OF_CATALOG_CHANGES
                         .matcher(String.valueOf(server.getMessage()))
                         .find()) {
@@ -127,6 +134,12 @@ public final class Errors {
                     Kind.LOST, "outcome_unknown", "the connection to the shard broke: " + error.getMessage(), error);
         }
         String message = String.valueOf(server.getMessage());
+        if (isOfStandby(error)) {
+            return new StoreException(Kind.UNREACHABLE, "store_unreachable", "the server is a standby: " + message, error);
+        }
+        if (OF_WRAPAROUND.contains(String.valueOf(server.getRoutine()))) {
+            return new StoreException(Kind.FAILED, StoreException.REFUSES_WRITES, message, error);
+        }
         if (!SYSTEM_CLASSES.contains(state.substring(0, 2))) {
             return rejection(state, server);
         }
@@ -153,6 +166,12 @@ public final class Errors {
             case "2BP01" -> new StoreException(Kind.FAILED, state, message + ": " + server.getDetail(), error);
             default -> new StoreException(Kind.FAILED, state, message, error);
         };
+    }
+
+    /** Each of our calls reads an unlogged table, which a server in recovery refuses to plan. */
+    static boolean isOfStandby(SQLException error) {
+        ServerErrorMessage server = error instanceof PSQLException psql ? psql.getServerErrorMessage() : null;
+        return server != null && "0A000".equals(server.getSQLState()) && OF_RECOVERY.equals(server.getRoutine());
     }
 
     /** The server names an error's severity in its own language. But after a fatal one, the driver meets the connection's end. */

@@ -488,7 +488,7 @@ public final class Server implements AutoCloseable {
         config.addDataSourceProperty("logServerErrorDetail", "false");
         // Until SessionSettings knows that no pooler is in between.
         config.addDataSourceProperty("prepareThreshold", "0");
-        config.setExceptionOverride(new AfterInternalError());
+        config.setExceptionOverride(new AfterLastingError());
         config.setMaximumPoolSize(size);
         config.setMinimumIdle(0);
         config.setIdleTimeout(idleTimeout.toMillis());
@@ -517,11 +517,14 @@ public final class Server implements AutoCloseable {
                 .ifPresent(password -> config.addDataSourceProperty("password", password));
     }
 
-    /** A statement that was prepared while one of its functions was replaced fails for as long as its session lasts. */
-    private static final class AfterInternalError implements SQLExceptionOverride {
+    /**
+     * A statement that was prepared while one of its functions was replaced fails for as long as its session lasts. So may any on a
+     * standby, while the address has moved on to the primary.
+     */
+    private static final class AfterLastingError implements SQLExceptionOverride {
         @java.lang.Override
         public SQLExceptionOverride.Override adjudicate(SQLException error) {
-            return "XX000".equals(error.getSQLState())
+            return "XX000".equals(error.getSQLState()) || Errors.isOfStandby(error)
                     ? SQLExceptionOverride.Override.MUST_EVICT
                     : SQLExceptionOverride.Override.CONTINUE_EVICT;
         }

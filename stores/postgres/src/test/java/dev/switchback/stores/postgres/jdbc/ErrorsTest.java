@@ -7,6 +7,7 @@ import dev.switchback.stores.api.StoreException.Kind;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
@@ -36,6 +37,21 @@ class ErrorsTest {
         assertThat(theirs.writersMessage()).isEqualTo("73917");
 
         assertThat(raisedIn(context.formatted("switchbackfn_staff.write()"))).hasMessage("73917");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "0A000, get_relation_info, UNREACHABLE",
+        "0A000, RevalidateCachedQuery, FAILED",
+        "54000, GetNewTransactionId, FAILED",
+        "54000, GetNewMultiXactId, FAILED",
+        "0A000, tsvectorin, REJECTED",
+        "54000, index_form_tuple_context, REJECTED"
+    })
+    void noRecordIsBlamedForTheStateOfItsServer(String code, String routine, Kind kind) {
+        StoreException failure = Errors.translate(error("SFEHLER", "C" + code, "Mnein", "R" + routine));
+
+        assertThat(Errors.ofRecords(Errors.ofWrite(failure)).kind()).isEqualTo(kind);
     }
 
     private static StoreException raisedIn(String context) {
