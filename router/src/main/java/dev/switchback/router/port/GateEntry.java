@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param containers the form of each array or composite among the user's types.
  * @param typeNumbers a digest of what {@link StoreCalls#typeNumbers} gives. Null if its types are shown by their own numbers.
  * @param gaps counts the lost commits that a new store has rolled forward
+ * @param closings counts the times that it has given up the authority
  * @param passDigest the SHA-256 of a new store's pass, in hex
  * @param links the server's links that have a valid fence, and none outside a move
  */
@@ -41,6 +42,7 @@ record GateEntry(
         @Nullable Map<Long, String> containers,
         @Nullable String typeNumbers,
         long gaps,
+        long closings,
         @Nullable String passDigest,
         List<LinkState> links) {
 
@@ -69,6 +71,7 @@ record GateEntry(
                 null,
                 typeNumbers,
                 gaps,
+                closings,
                 passDigest,
                 links);
     }

@@ -87,8 +87,8 @@ final class RoutedEntry implements Entry {
     }
 
     @Override
-    public long lostCommits() {
-        return admission.gaps();
+    public long silences() {
+        return admission.gaps() + admission.closings();
     }
 
     @Override

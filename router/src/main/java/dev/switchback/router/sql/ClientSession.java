@@ -52,7 +52,7 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Server
     /** Idle sessions follow a handoff at some moment within this, so that they leave the stores to the busy ones first. */
     private static final Duration FOLLOW_WITHIN = Duration.ofSeconds(1);
 
-    private static final Duration BETWEEN_LOOKS_FOR_LOST_COMMITS = Duration.ofSeconds(3);
+    private static final Duration BETWEEN_LOOKS_FOR_SILENCES = Duration.ofSeconds(3);
 
     private final Channel client;
     private final ClientSessions sessions;
@@ -73,9 +73,10 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Server
 
     private volatile boolean loggedIn;
     private long routeChangesTaken;
-    /** As of its last entry, if that was into a new store before contract. */
-    private @Nullable Long lostCommits;
+    /** As of its last entry. */
+    private long silences;
 
+    private boolean mayHaveFurtherSilence;
     private boolean mayHaveMissedNotifications;
     private boolean looksLater;
     private boolean readsLater;
@@ -211,14 +212,14 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Server
             readsLater = true;
             var _ = loop.after(Carried.READ_INTERVAL, () -> readsLater = false);
         }
-        if (!closed && !looksLater && lostCommits != null && carried.listens()) {
+        if (!closed && !looksLater && mayHaveFurtherSilence && carried.listens()) {
             looksLater = true;
-            var _ = loop.after(BETWEEN_LOOKS_FOR_LOST_COMMITS, this::lookForLostCommits);
+            var _ = loop.after(BETWEEN_LOOKS_FOR_SILENCES, this::lookForSilences);
         }
     }
 
-    /** One that is completed later has lost its NOTIFYs. An idle listener meets no gate, so it enters again to learn of that. */
-    private void lookForLostCommits() {
+    /** An idle listener meets no gate, so it enters again to learn whether it has missed a notification. */
+    private void lookForSilences() {
         looksLater = false;
         if (!closed
                 && isIdle()
@@ -236,8 +237,9 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Server
 
     @Override
     public void entered(Upstream server, Entry entry) {
-        mayHaveMissedNotifications |= carried.listens() && lostCommits != null && entry.lostCommits() > lostCommits;
-        lostCommits = entry.mode() == Entry.Mode.NEW ? entry.lostCommits() : null;
+        mayHaveMissedNotifications |= carried.listens() && entry.silences() > silences;
+        silences = entry.silences();
+        mayHaveFurtherSilence = entry.mode() != Entry.Mode.ALONE;
     }
 
     @Override
@@ -270,6 +272,7 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Server
             return;
         }
         routeChangesTaken = sessions.routeChanges();
+        mayHaveFurtherSilence = true;
         seat.routesChanged();
         follow(false);
     }

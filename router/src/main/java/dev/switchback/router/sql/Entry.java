@@ -27,8 +27,8 @@ public interface Entry {
 
     Mode mode();
 
-    /** In {@link Mode#NEW}: how many commits the store has been given back after their holders had died. */
-    long lostCommits();
+    /** In a move: how often commits have come to the store without their notifications, since their holder had died or the other store served. */
+    long silences();
 
     /** It names a move's old store, which no longer has the authority. So whatever it can still write stays behind. */
     boolean isLeftBehind();

@@ -358,6 +358,7 @@ class RoutedDatabasesTest {
                 Map.of(),
                 null,
                 0,
+                0,
                 old ? null : Token.hashOf(pass),
                 IntStream.range(0, open.length)
                         .mapToObj(link -> new GateEntry.LinkState(link, open[link], alone.contains(link), EPOCHS))

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchback.pgwire.Wire;
 import dev.switchback.protocol.routing.TypeNumbering;
 import java.sql.Connection;
+import java.util.List;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Types;
@@ -255,6 +256,29 @@ class HandoffTest extends PortFixture {
             handOff("NEW");
 
             assertThat(client.ask("SHOW app.who")).contains("D:300");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            statement_timeout | 1min | 0 | SET statement_timeout = 0
+            app.who           | a    | b | SELECT become_b()
+            """)
+    void soDoesOneThatIsTheNextStoresDefault(String name, String firstDefault, String chosen, String setting) {
+        StandInStore next = new StandInStore();
+        store.execute("CREATE FUNCTION become_b() RETURNS text LANGUAGE sql AS $$ SELECT set_config('app.who', 'b', false) $$");
+        StandInStore.asSuperuser(store.name, "ALTER DATABASE %s SET %s = '%s'".formatted(store.name, name, firstDefault));
+        StandInStore.asSuperuser(next.name, "ALTER DATABASE %s SET %s = '%s'".formatted(next.name, name, chosen));
+        try (RawClient client = client()) {
+            client.ask(setting);
+            for (List<StandInStore> way : List.of(List.of(store, next), List.of(next, store))) {
+                way.getFirst().turn("CLOSED");
+                way.getLast().turn("ALONE");
+                router.route(way.getLast().at("127.0.0.1"));
+
+                assertThat(client.ask("SELECT current_database(); SHOW " + name))
+                        .contains("D:" + way.getLast().name + " ", "D:" + chosen + " ");
+            }
         }
     }
 

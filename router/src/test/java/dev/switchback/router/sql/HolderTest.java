@@ -42,7 +42,7 @@ class HolderTest extends PortFixture {
             other.ask("SELECT 1");
             await(() -> port.sessions().stream().anyMatch(session -> session.anchor() != null));
 
-            router.lostCommits = 1;
+            router.silences = 1;
             store.turn("NEW");
 
             assertThat(listener.read()).isEqualTo("E:57P01 closed");

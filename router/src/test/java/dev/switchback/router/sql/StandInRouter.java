@@ -30,7 +30,7 @@ final class StandInRouter implements Databases, Database, Room, Roster, Neighbou
     final Map<String, TypeNumbering> numberingsByStore = new ConcurrentHashMap<>();
     volatile boolean leftBehind;
     final AtomicInteger entries = new AtomicInteger();
-    volatile long lostCommits;
+    volatile long silences;
     volatile int parcelBytes;
     volatile String copiesReadSql;
     volatile boolean hasCopy;
@@ -184,7 +184,7 @@ final class StandInRouter implements Databases, Database, Room, Roster, Neighbou
     private final class StandInEntry implements Entry {
         private final String gate;
         private final Mode mode;
-        private final long lostBefore = lostCommits;
+        private final long silencesBefore = silences;
 
         private final TypeNumbering numbering;
 
@@ -195,8 +195,8 @@ final class StandInRouter implements Databases, Database, Room, Roster, Neighbou
         }
 
         @Override
-        public long lostCommits() {
-            return lostBefore;
+        public long silences() {
+            return silencesBefore;
         }
 
         @Override

@@ -21,7 +21,7 @@
  *       copy, or its old tables in doubt ({@link OtherCopies}). If the transaction has read those tables, the store
  *       must be their authority, and their old store must vouch for it.
  *   <li>{@code before_commit} has a reader's commit wait for synchronous standbys. What a client sees before that waits
- *       for a commit on a second connection. It also fails a transaction whose snapshot is older than a table's
+ *       for a commit on a second connection, if the request has found any named ({@link StandbyQuestions}). It also fails a transaction whose snapshot is older than a table's
  *       rewrite. In a move's old store it copies the transaction's records into their outbox entries, for a courier
  *       that DDL or a {@code LOCK} shuts out of the tables.
  *   <li>{@code seal} ends a transaction's writes in a move's new store ({@link Holder}). Only agents land one in the
@@ -29,6 +29,9 @@
  * </ul>
  *
  * <p>Sessions share their calls to agents.
+ *
+ * <p>A request that was not vouched for ({@link Uncleared}), or whose server was lost, runs again only once the catalogs
+ * have shown that it has no {@link LastingEffects}.
  *
  * <p>A {@code CALL} or a {@code DO} counts as one that may commit if its text, or that of a procedure which it calls,
  * has {@code COMMIT} or {@code ROLLBACK}, or is neither SQL nor PL/pgSQL ({@link CommitSearch}).

@@ -71,7 +71,7 @@ public final class PortErrors {
 
     public static final Diagnostic MISSED_NOTIFICATIONS = of(
             SqlState.ADMIN_SHUTDOWN,
-            "the session listens, and a commit that was broken off has been completed without its notifications; connect again");
+            "the session listens, and may have missed notifications, since a commit was broken off or the other store has served; connect again");
 
     public static Diagnostic unknownOutcome(String why) {
         return of(

@@ -55,7 +55,7 @@ public record StoredSchema(String name, String formatTable, List<List<String>> u
 
     private static final List<String> TO_MOVE_5 = List.of(
             // One step a line, in the order in which they run.
-            "move_5_marks");
+            "move_5_marks", "move_5_closings");
 
     public static StoredSchema ofShard(Names names) {
         return new StoredSchema(names.state(), "state", List.of(TO_SHARD_2, TO_SHARD_3, TO_SHARD_4));

@@ -208,6 +208,7 @@ BEGIN
     UPDATE ${code}.valid_fences SET epoch = _epochs[slice + 1], authority = false
     WHERE epoch < _epochs[slice + 1] AND NOT alone RETURNING link)
   SELECT array_agg(DISTINCT link) INTO _links FROM closed;
+  PERFORM nextval(${moveName} || '.closings') WHERE _was_open AND _links IS NOT NULL;
   IF _links IS NOT NULL AND ${isOld} THEN
     PERFORM ${code}.note_blocks_opened(link) FROM unnest(_links) link;
     UPDATE ${move}.refreshes SET unsure = true;

@@ -263,6 +263,7 @@ BEGIN
   END IF;
   RETURN (
     SELECT jsonb_build_object('layout', (SELECT layout FROM ${state}.state), 'old', ${isOld}, 'gaps', _gaps,
+                              'closings', coalesce(pg_sequence_last_value(to_regclass(${moveName} || '.closings')), 0),
                               'latch', ${sqlName} || '.' || _latch, 'pass_digest', _pass_digest, 'gives_alibis', true, 'notes_notifying', true,
                               'fires_in_turns', CASE WHEN ${isOld} THEN false ELSE ${code}.may_fire_in_turns() END, 'links', jsonb_agg(l))
     FROM (SELECT link, bool_and(authority) AS open, bool_and(alone) AS alone, array_agg(epoch ORDER BY bucket) AS epochs
