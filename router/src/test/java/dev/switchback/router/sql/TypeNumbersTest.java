@@ -288,6 +288,11 @@ class TypeNumbersTest extends PortFixture {
             mood   | pg_typeof(mood)::oid::bigint FROM moods
             mood   | 'mood'::regtype::oid::int
             mood   | min(e.enumtypid::int) AS n FROM moods, pg_enum e
+            mood   | n FROM (SELECT enumtypid::int AS n FROM pg_enum) s
+            mood   | * FROM (SELECT enumtypid::int AS n FROM pg_enum) s
+            mood   | (SELECT DISTINCT enumtypid FROM pg_enum)::text, * FROM moods
+            mood   | coalesce(to_regtype('mood')::oid, 0)::int UNION ALL SELECT NULL
+            mood   | 1; SELECT enumtypid::int FROM pg_enum
             moods  | reltype FROM pg_class WHERE relname = 'moods'
             pair   | typelem, oid FROM pg_type WHERE typname = '_pair'""")
     void aLaterSessionIsToldTheFirstNumberHoweverItAsks(String type, String question) {
@@ -317,6 +322,8 @@ class TypeNumbersTest extends PortFixture {
             _mood | t.typname FROM pg_type AS t LEFT JOIN pg_range AS r ON oid = rngtypid WHERE t.typelem = ANY (ARRAY[#::oid])
             mood  | format_type(#, NULL)
             mood  | #::oid::regtype::text
+            yes   | CASE WHEN has_type_privilege(#::oid, 'USAGE') THEN 'yes' END
+            yes   | CASE WHEN has_type_privilege(current_user, #::oid, 'USAGE') THEN 'yes' END
             mood  | pg_catalog.format_type(tp, -1) FROM (VALUES (#::pg_catalog.oid)) s(tp)
             notes | relname FROM pg_class c JOIN pg_type t ON t.oid = reltype WHERE c.oid = #
             notes | (SELECT relname FROM pg_class WHERE oid = #) FROM pg_type WHERE oid = 16
@@ -351,6 +358,35 @@ class TypeNumbersTest extends PortFixture {
             client.ask("TABLE moods");
 
             assertThat(client.ask(question)).isEqualTo("E:57P01 closed");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(*) FROM pg_depend WHERE refobjid = %d",
+                "SELECT description FROM pg_description WHERE objoid = %d",
+                "SELECT format_type(t, NULL) FROM unnest(ARRAY[%d]::oid[]) t",
+                "SELECT t::regtype FROM unnest(ARRAY[%d]) t"
+            })
+    void soDoesOneThatWouldFindNothing(String question) {
+        cutOver();
+        try (RawClient client = client()) {
+            client.ask("TABLE moods");
+
+            assertThat(client.ask(question.formatted(numberOf(store, "mood")))).isEqualTo("E:57P01 closed");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"TABLE fields", "SELECT coalesce(kind, kind) FROM fields"})
+    void aStoredRegtypeKeepsItsNumberInBinaryForm(String read) {
+        next.execute("CREATE TABLE fields AS SELECT 'mood'::regtype AS kind");
+        cutOver();
+        try (RawClient client = client()) {
+            client.send(RawClient.run(read).andThen(SYNC)).read();
+
+            assertThat(ByteBuffer.wrap(client.firstValue).getInt()).isEqualTo(numberOf(next, "mood"));
         }
     }
 
@@ -481,6 +517,14 @@ class TypeNumbersTest extends PortFixture {
             @ | SELECT max(reltype::bigint) FROM links
             @ | SELECT max(qty), 'mood'::regtype::oid::int FROM links
             @ | SELECT max(oid), 'mood'::regtype::oid FROM links
+            @ | SELECT qty::text, pg_typeof(qty)::text FROM links
+            @ | SELECT max(qty), pg_typeof(max(qty))::text FROM links
+            @ | SELECT max(qty), max(t.oid::int) FROM links, pg_type t
+            @ | SELECT CASE WHEN pg_typeof(qty)::oid::int > 0 THEN qty END FROM links
+            @ | SELECT qty + 0 * pg_typeof(qty)::oid::int FROM links
+            @ | SELECT qty + 0 FROM links UNION ALL SELECT enumtypid::int FROM pg_enum WHERE false
+            @ | SELECT enumtypid::int AS n FROM pg_enum LIMIT 0; SELECT qty + 0 AS n FROM links
+            @ | SELECT pg_advisory_xact_lock(@); SELECT objid FROM pg_locks WHERE pid = pg_backend_pid() AND objsubid = 1
             @ | SELECT @ AS n, oid::int FROM pg_type WHERE typname = 'mood'""")
     void soAreItsColumnsThatAreNamedLikeACatalogs(String answer, String sql) {
         UnaryOperator<String> filled =

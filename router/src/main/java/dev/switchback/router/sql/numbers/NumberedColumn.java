@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 public record NumberedColumn(int place, Content content, int type, boolean isBinary) {
     private static final int REGTYPE = 2206;
     private static final int PG_TYPE = 1247;
+    private static final int FIRST_PAST_CATALOGS = 10_000;
 
     // oid; oid[] and oidvector; bigint and integer; arrays of those; text and varchar.
     private static final int OID = 26;
@@ -34,6 +35,11 @@ public record NumberedColumn(int place, Content content, int type, boolean isBin
     }
 
     public static List<NumberedColumn> in(ByteBuf description, TypeQuestion question, TypeNumbers types) {
+        return in(description, question, 0, types);
+    }
+
+    /** @param statement the place among the question's of the one whose result it is */
+    static List<NumberedColumn> in(ByteBuf description, TypeQuestion question, int statement, TypeNumbers types) {
         List<NumberedColumn> columns = new ArrayList<>(0);
         int count = Wire.readCount(description);
         for (int place = 0; place < count; place++) {
@@ -42,18 +48,18 @@ public record NumberedColumn(int place, Content content, int type, boolean isBin
             boolean isFirstOfTable = description.readShort() == 1;
             int type = description.readInt();
             boolean isBinary = description.skipBytes(BYTES_OF_SIZE).readShort() != 0;
+            boolean isOid = type == OID || OID_LISTS.contains(type);
+            boolean mayBeCast = question.isAsked()
+                    && table == 0
+                    && (INTEGERS.contains(type) || INTEGER_LISTS.contains(type) || TEXTS.contains(type));
             Content content;
-            if (type == OID || OID_LISTS.contains(type)) {
+            if (isOid || mayBeCast || type == REGTYPE) {
                 String name = Wire.readText(description.duplicate().readerIndex(nameAt));
-                content = table == 0 ? ofComputed(question, name) : ofStored(table, isFirstOfTable, name);
-            } else if (INTEGERS.contains(type) || INTEGER_LISTS.contains(type) || TEXTS.contains(type)) {
-                boolean isCastNumber = table == 0
-                        && !question.castNames().isEmpty()
-                        && question.castNames()
-                                .contains(Wire.readText(description.duplicate().readerIndex(nameAt)));
-                content = isCastNumber ? Content.OBJECTS : null;
+                content = table == 0
+                        ? ofComputed(question, type, question.resultOf(statement).hasNumberAt(place, count, name))
+                        : ofStored(table, isFirstOfTable, name);
             } else {
-                content = type == REGTYPE ? Content.TYPES : types.mayHoldNumbers(type) ? Content.CONTAINERS : null;
+                content = types.mayHoldNumbers(type) ? Content.CONTAINERS : null;
             }
             if (content != null) {
                 columns.add(new NumberedColumn(place, content, type, isBinary));
@@ -62,16 +68,21 @@ public record NumberedColumn(int place, Content content, int type, boolean isBin
         return columns;
     }
 
-    private static @Nullable Content ofComputed(TypeQuestion question, String name) {
-        if (question.numberNames().contains(name)) {
-            return question.isOnlyAboutTypes() ? Content.TYPES : Content.OBJECTS;
+    private static @Nullable Content ofComputed(TypeQuestion question, int type, boolean isNumber) {
+        boolean isOid = type == OID || OID_LISTS.contains(type);
+        boolean isOfCatalogs = question.isAsked() && !question.readsApplication();
+        if (type == REGTYPE) {
+            return isNumber || isOfCatalogs ? Content.TYPES : null;
         }
-        return question.isAsked() && !question.readsApplication() ? Content.OBJECTS : null;
+        if (isNumber) {
+            return isOid && question.isOnlyAboutTypes() ? Content.TYPES : Content.OBJECTS;
+        }
+        return isOid && isOfCatalogs ? Content.OBJECTS : null;
     }
 
-    /** A view's column has the view for its table, and what the application stores is its own. */
+    /** A view's column has the view for its table. What the application stores is its own, and so is what a built-in view shows of it. */
     private static @Nullable Content ofStored(int table, boolean isFirstOfTable, String name) {
-        if (TypeNumbers.isUsers(table) || CATALOGS_OF_LARGE_OBJECTS.contains(table)) {
+        if (Integer.compareUnsigned(table, FIRST_PAST_CATALOGS) >= 0 || CATALOGS_OF_LARGE_OBJECTS.contains(table)) {
             return null;
         }
         return (table == PG_TYPE && isFirstOfTable) || TypeQuestion.COLUMNS.containsKey(name)

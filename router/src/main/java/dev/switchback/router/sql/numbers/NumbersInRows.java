@@ -53,6 +53,9 @@ public final class NumbersInRows {
 
     // Of the result that is coming.
     private TypeQuestion question = TypeQuestion.NONE;
+    /** How many of its statements came before. */
+    private int completed;
+
     private List<NumberedColumn> columns = List.of();
     private @Nullable ByteBuf gathered;
 
@@ -65,7 +68,12 @@ public final class NumbersInRows {
     }
 
     public void beforeQuery(CharSequence sql, Statement statement, TypeQuestion asked, Upstream server) {
-        server.inTurn(() -> question = asked, null);
+        server.inTurn(
+                () -> {
+                    question = asked;
+                    completed = 0;
+                },
+                null);
         if (statement.kind() == Statement.Kind.COPY) {
             beforeCopy(sql, server);
         }
@@ -117,7 +125,7 @@ public final class NumbersInRows {
     /** Before the description itself is changed. */
     void noteDescription(ByteBuf description) {
         if (!types.changeNothing()) {
-            expect(NumberedColumn.in(description, question, types));
+            expect(NumberedColumn.in(description, question, completed, types));
         }
     }
 
@@ -134,6 +142,7 @@ public final class NumbersInRows {
 
     /** Null while a row is being held. */
     public @Nullable Part toClient(Part reply) {
+        completed += reply.type() == Backend.COMMAND_COMPLETE ? 1 : 0;
         if (reply.type() == Backend.COPY_OUT && reply.body().readByte() == TEXT_FORMAT) {
             endResult();
         }

@@ -3,7 +3,6 @@ package dev.switchback.router.sql.numbers;
 import dev.switchback.router.sql.text.SqlTokens;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 
@@ -13,17 +12,15 @@ import java.util.regex.Pattern;
  * @param operands the literals and parameters that may be such numbers, in the text's order
  * @param isOnlyAboutTypes it reads no catalog of other objects, and no table
  * @param readsApplication it names a table or a view of the application's, whose values are never changed
- * @param numberNames among them are the names of the result's columns that it computes from a type's number
- * @param castNames the same, where that is cast to an integer or to text
+ * @param results what each of its statements gives
  */
 public record TypeQuestion(
         boolean isAsked,
         List<Operand> operands,
         boolean isOnlyAboutTypes,
         boolean readsApplication,
-        Set<String> numberNames,
-        Set<String> castNames) {
-    public static final TypeQuestion NONE = new TypeQuestion(false, List.of(), false, false, Set.of(), Set.of());
+        List<NumberPlaces> results) {
+    public static final TypeQuestion NONE = new TypeQuestion(false, List.of(), false, false, List.of());
 
     /** The columns that hold a type's number, with their catalogs, but for pg_type's {@code oid}. */
     static final Map<String, String> COLUMNS = Map.ofEntries(
@@ -48,7 +45,8 @@ public record TypeQuestion(
             Map.entry("opcintype", "pg_opclass"));
 
     private static final Pattern SIGN = Pattern.compile("(?i)pg_type|pg_enum|pg_range|regtype|format_type|atttypid"
-            + "|reltype|reloftype|contypid|prorettype|proargtypes|castsource|casttarget");
+            + "|reltype|reloftype|contypid|prorettype|proargtypes|castsource|casttarget"
+            + "|pg_depend|pg_description|has_type_privilege");
 
     /**
      * @param parameter its place from 0, or {@link #LITERAL}
@@ -83,6 +81,11 @@ public record TypeQuestion(
             }
         }
         return false;
+    }
+
+    /** @param statement counted from 0 */
+    NumberPlaces resultOf(int statement) {
+        return statement < results.size() ? results.get(statement) : NumberPlaces.NONE;
     }
 
     boolean takesNumberAs(int parameter) {

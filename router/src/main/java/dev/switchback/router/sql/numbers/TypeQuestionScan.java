@@ -4,7 +4,6 @@ import dev.switchback.protocol.sql.SqlLexer.Kind;
 import dev.switchback.router.sql.text.SqlTokens;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,7 +25,12 @@ final class TypeQuestionScan {
     private static final Map<String, String> OF_ANY_OBJECT =
             Map.of("objid", "pg_depend", "refobjid", "pg_depend", "objoid", "pg_description");
     private static final Set<String> TAKE_TYPE_FIRST = Set.of("format_type", "pg_type_is_visible");
-    private static final Set<String> GIVE_TYPE = Set.of("to_regtype", "pg_typeof");
+    private static final String OF_PRIVILEGE = "has_type_privilege";
+
+    /** With the place of the object's number among their arguments. */
+    private static final Map<String, Integer> TAKE_ANY_OBJECT =
+            Map.of("obj_description", 0, "pg_describe_object", 1, "pg_identify_object", 1);
+
     private static final Set<String> PLAIN_TYPES =
             Set.of("int", "integer", "int4", "int8", "bigint", "text", "varchar", "numeric");
     private static final Set<String> IN_LISTS = Set.of(
@@ -45,11 +49,11 @@ final class TypeQuestionScan {
     private final Relations relations;
     private final Function<String, TypeQuestion> prepared;
     private final Map<Integer, @Nullable Meaning> meanings = new HashMap<>();
-    private final Set<String> numberNames = new HashSet<>();
-    private final Set<String> castNames = new HashSet<>();
     private final boolean namesCatalogOfTypes;
+    private final boolean namesAnyCatalog;
 
     private boolean isAsked;
+    private boolean takesTypes;
     private boolean isOnlyAboutTypes;
     private boolean readsApplication;
 
@@ -58,12 +62,17 @@ final class TypeQuestionScan {
         this.tokens = tokens;
         this.prepared = prepared;
         this.relations = new Relations(tokens);
-        this.namesCatalogOfTypes = IntStream.range(0, tokens.size())
-                .anyMatch(at ->
-                        tokens.at(at).kind() == Kind.STRING && tokens.word(at).endsWith("pg_type'"));
+        List<String> strings = IntStream.range(0, tokens.size())
+                .filter(at -> tokens.at(at).kind() == Kind.STRING)
+                .mapToObj(tokens::word)
+                .toList();
+        this.namesCatalogOfTypes = strings.stream().anyMatch(string -> string.endsWith("pg_type'"));
+        this.namesAnyCatalog = strings.stream().anyMatch(string -> string.startsWith("'pg_"));
         this.isAsked = relations.all().stream().anyMatch(Relations::isCatalog);
         this.isOnlyAboutTypes = ABOUT_TYPES.containsAll(relations.all());
-        this.readsApplication = relations.all().contains(Relations.APPLICATIONS);
+        this.readsApplication = relations.all().contains(Relations.APPLICATIONS)
+                // The keys of advisory locks.
+                || relations.all().contains("pg_locks");
     }
 
     TypeQuestion read() {
@@ -76,7 +85,7 @@ final class TypeQuestionScan {
                 continue;
             }
             boolean isSure = meaning == Meaning.TYPE || (isOnlyAboutTypes && isFreeNumber(at));
-            if (isSure || readsCatalog) {
+            if (isSure || readsCatalog || (takesTypes && !readsApplication)) {
                 SqlTokens.Token token = tokens.at(at);
                 int parameter = token.kind() == Kind.PARAMETER
                         ? Integer.parseInt(sql, token.start() + 1, token.end(), 10) - 1
@@ -85,8 +94,17 @@ final class TypeQuestionScan {
             }
         }
         return isAsked
-                ? new TypeQuestion(true, operands, isOnlyAboutTypes, readsApplication, numberNames, castNames)
+                ? new TypeQuestion(true, operands, isOnlyAboutTypes, readsApplication, results())
                 : TypeQuestion.NONE;
+    }
+
+    private List<NumberPlaces> results() {
+        SelectLists lists = new SelectLists(tokens, column -> meaningOf(column) == Meaning.TYPE, readsApplication);
+        return lists.statementStarts().stream()
+                .map(start -> tokens.is(start, "execute")
+                        ? prepared.apply(tokens.word(start + 1)).resultOf(0)
+                        : lists.ofStatement(start))
+                .toList();
     }
 
     /** Cast to oid in a list of values, as psql does it. A function's argument may be a large object's. */
@@ -118,15 +136,12 @@ final class TypeQuestionScan {
             followCall(at);
         } else if (tokens.followsCastSign(at) || tokens.is(at - 1, "as")) {
             isOnlyAboutTypes &= word.equals(REGTYPE) || !word.startsWith("reg");
-            if (word.equals(REGTYPE)) {
-                noteNumber(at, tokens.is(at + 1, ")") && tokens.is(at - 1, "as") ? at + 1 : at);
-            }
+            isAsked |= word.equals(REGTYPE);
+            takesTypes |= word.equals(REGTYPE);
         } else if (tokens.isName(at) && !tokens.is(at + 1, ".")) {
             isOnlyAboutTypes &= !OF_OTHERS_IN_PG_TYPE.contains(word);
             Meaning meaning = meaningOf(at);
-            if (meaning == Meaning.TYPE) {
-                noteNumber(at, at);
-            }
+            isAsked |= meaning == Meaning.TYPE;
             followComparison(at, meaning);
         }
     }
@@ -136,52 +151,30 @@ final class TypeQuestionScan {
         if (tokens.is(at - 1, ".") || tokens.is(at - 1, "into")) {
             return;
         }
-        if (GIVE_TYPE.contains(function)) {
-            int closing = at + 1;
-            for (int depth = 1; depth > 0 && closing < at + LONGEST_ITEM; ) {
-                depth += tokens.nesting(++closing);
-            }
-            noteNumber(at, closing);
-        } else if (TAKE_TYPE_FIRST.contains(function) || function.equals("obj_description")) {
-            boolean isOfType = TAKE_TYPE_FIRST.contains(function) || namesCatalogOfTypes;
+        isAsked |= SelectLists.GIVE_TYPE.contains(function);
+        boolean takesType = TAKE_TYPE_FIRST.contains(function) || function.equals(OF_PRIVILEGE);
+        if (takesType || TAKE_ANY_OBJECT.containsKey(function)) {
+            boolean isOfType = takesType || namesCatalogOfTypes;
             isAsked |= isOfType;
-            meanings.put(at + 2, isOfType ? Meaning.TYPE : Meaning.OTHER);
-        }
-    }
-
-    /** Between these two tokens stands a type's number. A column of the result that has it is named by one of the words around it. */
-    private void noteNumber(int first, int last) {
-        isAsked = true;
-        Set<String> names = new HashSet<>();
-        for (int step : new int[] {-1, 1}) {
-            int depth = 0;
-            for (int at = first; Math.abs(at - first) < LONGEST_ITEM && at >= 0 && at < tokens.size(); at += step) {
-                depth += step * tokens.nesting(at);
-                boolean isListed = depth <= 0
-                        && tokens.is(at, ",")
-                        && relations.clauseAt(at).equals("select");
-                if (isListed || tokens.is(at, ";") || (depth <= 0 && tokens.is(at, step < 0 ? "select" : "from"))) {
-                    break;
-                }
-                if (tokens.isName(at)) {
-                    // The server names a column after a type by that one's own name.
-                    names.add(
-                            tokens.is(at, "bigint")
-                                    ? "int8"
-                                    : tokens.word(at).matches("int|integer") ? "int4" : tokens.word(at));
-                }
-            }
-        }
-        if (isSelected(first)) {
-            numberNames.addAll(names);
-            if (tokens.castsAfter(last).stream().anyMatch(PLAIN_TYPES::contains)) {
-                castNames.addAll(names);
+            takesTypes |= isOfType;
+            List<Integer> arguments = argumentsAfter(at + 1);
+            int place = function.equals(OF_PRIVILEGE) ? arguments.size() - 2 : TAKE_ANY_OBJECT.getOrDefault(function, 0);
+            for (int each = 0; each < arguments.size(); each++) {
+                meanings.put(arguments.get(each), isOfType && each == place ? Meaning.TYPE : Meaning.OTHER);
             }
         }
     }
 
-    private boolean isSelected(int at) {
-        return Set.of("", "select", "returning").contains(relations.clauseAt(at));
+    /** The first token of each. */
+    private List<Integer> argumentsAfter(int opening) {
+        List<Integer> firsts = new ArrayList<>(List.of(opening + 1));
+        for (int at = opening + 1, depth = 1; depth > 0 && at < opening + LONGEST_ITEM; at++) {
+            depth += tokens.nesting(at);
+            if (depth == 1 && tokens.is(at, ",")) {
+                firsts.add(at + 1);
+            }
+        }
+        return firsts;
     }
 
     private void followOperand(int at) {
@@ -226,8 +219,6 @@ final class TypeQuestionScan {
         isAsked |= statement.isAsked();
         isOnlyAboutTypes &= statement.isOnlyAboutTypes();
         readsApplication |= statement.readsApplication();
-        numberNames.addAll(statement.numberNames());
-        castNames.addAll(statement.castNames());
         int place = 0;
         int depth = 0;
         for (int at = opening; at < tokens.size() && (tokens.is(at, "(") || depth > 0); at++) {
@@ -241,12 +232,13 @@ final class TypeQuestionScan {
     private @Nullable Meaning meaningOf(int column) {
         String name = tokens.word(column);
         boolean isOid = name.equals("oid");
-        String catalog = TypeQuestion.COLUMNS.getOrDefault(name, namesCatalogOfTypes ? OF_ANY_OBJECT.get(name) : null);
+        boolean isOfAnyObject = OF_ANY_OBJECT.containsKey(name) && (namesCatalogOfTypes || !namesAnyCatalog);
+        String catalog = isOfAnyObject ? OF_ANY_OBJECT.get(name) : TypeQuestion.COLUMNS.get(name);
         if (!isOid && catalog == null) {
             return Meaning.OTHER;
         }
         String relation = relations.of(column, each -> isOid ? !WITHOUT_OID.contains(each) : each.equals(catalog));
-        if (relation.equals(Relations.UNKNOWN)) {
+        if (relation.equals(Relations.UNKNOWN) || (isOfAnyObject && !namesCatalogOfTypes && Relations.isCatalog(relation))) {
             return null;
         }
         return (isOid ? relation.equals(PG_TYPE) : Relations.isCatalog(relation)) ? Meaning.TYPE : Meaning.OTHER;
