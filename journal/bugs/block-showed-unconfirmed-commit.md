@@ -1,5 +1,5 @@
 # A block on the port showed a commit that no synchronous standby had
-Status: fixed, but for the moments after a server's first standby is named
+Status: fixed. What it left is in [a later entry](readers-missed-standbys.md).
 
 ## How it showed
 [The outside check with the seed 730114](sessions-missed-a-new-standby.md) had reads on the port show commits whose wait had been cancelled, and which the promoted standby lacked.

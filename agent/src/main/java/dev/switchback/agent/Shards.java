@@ -64,6 +64,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -237,6 +238,9 @@ final class Shards implements AutoCloseable {
 
     CompletableFuture<DataReply> serve(PortRequest request) {
         Held dataset = held().get(request.dataset());
+        if (dataset != null && request.question() instanceof PortRequest.Confirm question) {
+            return confirm(Shape.of(dataset.orders()), question).orElseGet(() -> noOrders(request.dataset()));
+        }
         // A link of that number in a later move knows nothing of the session.
         return dataset == null
                         || request.epochs().stream()
@@ -245,6 +249,17 @@ final class Shards implements AutoCloseable {
                                 .isPresent()
                 ? noOrders(request.dataset())
                 : serve(dataset, request.link(), request.epochs().stream(), serving -> serving.answer(request));
+    }
+
+    private Optional<CompletableFuture<DataReply>> confirm(Shape dataset, PortRequest.Confirm question) {
+        return Stream.of(dataset.store(), dataset.target())
+                .filter(Objects::nonNull)
+                .flatMap(store -> IntStream.range(0, store.shards().size())
+                        .filter(shard -> store.shardName(shard).equals(question.shard()))
+                        .mapToObj(shard -> Admission.onOwnThread(() -> driver.awaitsStandbys(store, shard, question.run())
+                                ? new DataReply.Served(List.of())
+                                : DataReply.failed(504, "outcome_unknown", "no synchronous standby has answered"))))
+                .findFirst();
     }
 
     /** An epoch past the orders may belong to a move that this agent has not heard of, whose writes it could not settle. */

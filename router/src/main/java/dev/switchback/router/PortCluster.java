@@ -52,7 +52,7 @@ final class PortCluster implements PortFleet {
             // A server holds a large transaction for longer.
             case PortRequest.Land(var sealed) ->
                 sealed.chars() > Channel.REQUEST_BYTES ? Safety.LARGE_LANDING : Safety.LANDING;
-            case PortRequest.Decide _ -> Safety.SETTLE;
+            case PortRequest.Decide _, PortRequest.Confirm _ -> Safety.SETTLE;
             case PortRequest.Routes _, PortRequest.Pass _, PortRequest.Vouch _, PortRequest.Outlast _ -> Safety.READ;
         };
         return onLoop(share -> {

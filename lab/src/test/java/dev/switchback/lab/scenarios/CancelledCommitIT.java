@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.lab.data.DirectShards;
+import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -100,6 +102,28 @@ class CancelledCommitIT extends PortScenario {
         } finally {
             server.execute("DROP FUNCTION IF EXISTS forbid CASCADE");
         }
+    }
+
+    @Test
+    void anAgentConfirmsTheReadsOfASessionWhoseRoleCanLogInNoMore() throws SQLException {
+        adopt(JdbcScenario.NOTES + "GRANT ALL ON notes TO PUBLIC", "{notes: {record_key: [id]}}");
+        DirectShards server = cluster.asSuperuser("main");
+        String clerk = "clerk_" + System.nanoTime();
+        server.execute("CREATE ROLE " + clerk + " LOGIN PASSWORD 'first'");
+        SqlSession reader = closedAtTheEnd(new SqlSession(DriverManager.getConnection(
+                "jdbc:postgresql://" + cluster.fleet().sql().getFirst() + "/" + DATASET, clerk, "first")));
+        server.execute("ALTER ROLE " + clerk + " PASSWORD 'second'");
+        // The agents' commits wait for none, as they do not while one is well.
+        nameAnAbsentStandby();
+        store(Side.OLD).execute("INSERT INTO notes VALUES (7)");
+
+        assertThatThrownBy(() -> reader.run("INSERT INTO notes VALUES (7)")).hasMessageStartingWith("23505");
+        reader.run("BEGIN");
+        assertThat(reader.texts("SELECT id FROM notes")).containsExactly("7");
+
+        configure("SET synchronous_commit = on");
+        await("the server knows", () -> textsIn(Side.OLD, "SHOW synchronous_commit").contains("on"));
+        assertThatThrownBy(() -> reader.run("SELECT id FROM notes")).hasMessageStartingWith("40001");
     }
 
     private SqlSession patientReader() {

@@ -21,7 +21,8 @@ public record PortRequest(String dataset, int link, List<Epoch> epochs, Question
         @JsonSubTypes.Type(value = Vouch.class, name = "vouch"),
         @JsonSubTypes.Type(value = Land.class, name = "land"),
         @JsonSubTypes.Type(value = Decide.class, name = "decide"),
-        @JsonSubTypes.Type(value = Outlast.class, name = "outlast")
+        @JsonSubTypes.Type(value = Outlast.class, name = "outlast"),
+        @JsonSubTypes.Type(value = Confirm.class, name = "confirm")
     })
     public sealed interface Question {}
 
@@ -42,4 +43,13 @@ public record PortRequest(String dataset, int link, List<Epoch> epochs, Question
 
     /** Waits until all that is sealed now has ended. The reply is {@link DataReply.Served}. */
     public record Outlast() implements Question {}
+
+    /**
+     * Waits until a shard's synchronous standbys have all that it has committed so far. It needs no move, and no particular link. The reply is
+     * {@link DataReply.Served}.
+     *
+     * @param shard by its name, such as {@code main-2}
+     * @param run of the server that was read, since a promoted standby can confirm nothing that its primary showed
+     */
+    public record Confirm(String shard, String run) implements Question {}
 }

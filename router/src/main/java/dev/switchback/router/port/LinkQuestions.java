@@ -36,7 +36,14 @@ final class LinkQuestions {
     }
 
     private CompletableFuture<Boolean> vouch(String dataset, GateEntry.LinkState link) {
-        PortRequest request = new PortRequest(dataset, link.link(), link.epochs(), new PortRequest.Vouch());
+        return isServed(new PortRequest(dataset, link.link(), link.epochs(), new PortRequest.Vouch()));
+    }
+
+    CompletableFuture<Boolean> confirm(String dataset, String shard, String run) {
+        return isServed(new PortRequest(dataset, 0, List.of(), new PortRequest.Confirm(shard, run)));
+    }
+
+    private CompletableFuture<Boolean> isServed(PortRequest request) {
         return calls.call(request, () -> cluster.ask(request).handle((reply, _) -> reply instanceof DataReply.Served));
     }
 

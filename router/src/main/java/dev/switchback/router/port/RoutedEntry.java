@@ -167,6 +167,11 @@ final class RoutedEntry implements Entry {
     }
 
     @Override
+    public CompletableFuture<Boolean> confirmByAgent(String shard, String run) {
+        return shared.questions().confirm(dataset, shard, run);
+    }
+
+    @Override
     public String unsettledSql() {
         return unsettledSql;
     }

@@ -91,6 +91,9 @@ public interface Entry {
 
     Standbys standbys();
 
+    /** Whether an agent has seen the standbys take all that this run of the shard's server had committed before the call. */
+    CompletableFuture<Boolean> confirmByAgent(String shard, String run);
+
     /**
      * How to wait for the server's synchronous standbys.
      *

@@ -126,6 +126,19 @@ class OtherCopiesTest extends PortFixture {
     }
 
     @Test
+    void theErrorOfAStatementThatTouchesNoRowsLeavesNothingToCheck() {
+        tellByCounts();
+        try (RawClient client = client()) {
+            client.ask("BEGIN; TABLE notes");
+            client.ask("SAVEPOINT a");
+            assertThat(client.ask("LOCK absent")).isEqualTo("E:42P01 Z:E");
+
+            assertThat(client.ask("ROLLBACK TO a; SELECT repeat('x', 9000) FROM generate_series(1, 2000)"))
+                    .endsWith("C:SELECT 2000 Z:T");
+        }
+    }
+
+    @Test
     void anErrorOfTheSessionsOwnIsShownAndUndoesNoMoreThanItWould() {
         tellByCounts();
         try (RawClient client = client()) {

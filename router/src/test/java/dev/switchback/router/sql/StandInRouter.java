@@ -271,6 +271,11 @@ final class StandInRouter implements Databases, Database, Room, Roster, Neighbou
         }
 
         @Override
+        public CompletableFuture<Boolean> confirmByAgent(String shard, String run) {
+            return call("confirmByAgent", true);
+        }
+
+        @Override
         public String unsettledSql() {
             return "SELECT unsettled FROM public.fence";
         }

@@ -113,6 +113,7 @@ public final class LinkTraffic implements Serving {
                                 ? CompletableFuture.completedFuture(new DataReply.Served(List.of()))
                                 : apart(routes));
             case PortRequest.Decide(var seal) -> apart(() -> new DataReply.Decided(commit.decide(seal)));
+            case PortRequest.Confirm _ -> throw new IllegalArgumentException("it is no question for a link");
             case PortRequest.Outlast _ -> apart(ofOld::outlastHolders);
             // Not apart, whose 503 would have it sent again.
             case PortRequest.Land(var sealed) ->

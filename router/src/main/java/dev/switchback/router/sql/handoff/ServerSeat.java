@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A session's server connection, and its change to another: the handoff, as one session lives it. */
@@ -65,6 +66,9 @@ public final class ServerSeat implements Upstream.Listener, StoreSearch.Host {
     private boolean doubtsGate;
     private volatile @Nullable String backend;
 
+    /** Its role could not log in again, as after a change of its password, and an agent has confirmed its reads since. */
+    private volatile boolean leavesItToAgents;
+
     public ServerSeat(Loop loop, Database database, StoreLogin login, Carried carried, TypeNumbers types, Host host) {
         this.loop = loop;
         this.database = database;
@@ -102,10 +106,16 @@ public final class ServerSeat implements Upstream.Listener, StoreSearch.Host {
     /** True once the standbys of its server have all that the session has read there. */
     public CompletableFuture<Boolean> confirmReads(Entry at) {
         Found seat = present;
-        return seat == null
-                ? CompletableFuture.completedFuture(false)
+        if (seat == null) {
+            return CompletableFuture.completedFuture(false);
+        }
+        Supplier<CompletableFuture<Boolean>> byAgent =
+                () -> at.confirmByAgent(seat.store().name(), seat.startedAt()).thenApply(confirmed -> leavesItToAgents = confirmed);
+        return leavesItToAgents
+                ? byAgent.get()
                 : StandbyConfirmer.confirm(
-                        login, seat.store(), seat.startedAt(), at.standbys().awaitSql(), seat.server().insistsOnStandbys);
+                                login, seat.store(), seat.startedAt(), at.standbys().awaitSql(), seat.server().insistsOnStandbys)
+                        .exceptionallyCompose(_ -> byAgent.get());
     }
 
     /** Null until the store has been entered. */

@@ -477,7 +477,7 @@ public final class Transactions {
         } else if (block.isOpen()) {
             // Ahead of the other checks, so that it goes in the statements' packet.
             transaction.standbys.askBehind(host::report);
-            Runnable clear = () -> checkError(transaction, () -> awaitClearance(transaction, then));
+            Runnable clear = () -> awaitClearance(transaction, then);
             if (transaction.work.hasSnapshot()) {
                 Consumer<Diagnostic> refused = refusal -> withdraw(transaction, refusal, then);
                 Runnable guard = () -> Opening.guardAdvisoryLocks(transaction, clear, refused);
@@ -540,7 +540,7 @@ public final class Transactions {
                 && !server.hasFailed();
         Answer unsettled = mayAsk ? UnsettledReadCheck.askInside(transaction) : null;
         transaction.work.unchecked.remove(Unchecked.UNSETTLED_ROWS);
-        server.whenQuiet(() -> {
+        server.whenQuiet(() -> checkError(transaction, () -> {
             Diagnostic failure = unsettled == null ? null : unsettled.failure();
             if (unsettled != null && unsettled.isFalse()) {
                 transaction.clearance.noteAllCleared();
@@ -555,7 +555,7 @@ public final class Transactions {
                 then.run();
             };
             transaction.clearance.await(cleared, refusal -> refuseUncleared(transaction, refusal, then));
-        });
+        }));
     }
 
     /** The client may not see what the open transaction has read, so that runs again elsewhere, or fails. */

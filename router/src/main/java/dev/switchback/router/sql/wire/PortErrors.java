@@ -45,7 +45,7 @@ public final class PortErrors {
     public static final Diagnostic UNCONFIRMED = of(
             SqlState.SERIALIZATION_FAILURE,
             "this may show a commit that a failover would lose, and no synchronous standby has confirmed it; bring the standby back"
-                    + " or clear synchronous_standby_names, and leave the role room for one more connection");
+                    + " or clear synchronous_standby_names");
     public static final Diagnostic STOPPING =
             of(SqlState.ADMIN_SHUTDOWN, "this router is stopping; connect to another");
 

@@ -2,6 +2,7 @@ package dev.switchback.router.sql.wire;
 
 import dev.switchback.pgwire.Diagnostic;
 import dev.switchback.pgwire.Part;
+import dev.switchback.pgwire.WireException;
 import dev.switchback.router.sql.Destination;
 import dev.switchback.router.sql.text.SqlFile;
 import java.time.Duration;
@@ -43,7 +44,8 @@ public final class StandbyConfirmer implements Upstream.Listener {
     }
 
     /**
-     * From any session's thread. False if no commit that began after this call has been confirmed in time, in that run.
+     * From any session's thread. False if no commit that began after this call has been confirmed in time, in that run. It fails if the
+     * login does.
      *
      * @param insists it waits even if the server's own commits do not
      */
@@ -59,7 +61,13 @@ public final class StandbyConfirmer implements Upstream.Listener {
     private void join(Round asked) {
         CompletableFuture<Boolean> shared = next == null ? new CompletableFuture<>() : next.confirmed();
         next = new Round(asked.login(), asked.store(), asked.awaitSql(), shared);
-        var _ = shared.thenAccept(asked.confirmed()::complete);
+        var _ = shared.whenComplete((isConfirmed, failure) -> {
+            if (failure == null) {
+                asked.confirmed().complete(isConfirmed);
+            } else {
+                asked.confirmed().completeExceptionally(failure);
+            }
+        });
     }
 
     private void advance() {
@@ -93,7 +101,10 @@ public final class StandbyConfirmer implements Upstream.Listener {
                                 connected.drop();
                             }
                         },
-                        _ -> end(round, false));
+                        refusal -> {
+                            round.confirmed().completeExceptionally(new WireException(refusal));
+                            end(round, false);
+                        });
     }
 
     private void commit(Round round, Upstream on) {

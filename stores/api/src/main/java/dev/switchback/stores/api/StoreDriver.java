@@ -49,6 +49,11 @@ public interface StoreDriver extends AutoCloseable {
     /** Checks a shard's server, and our rights on it and on these tables. Changes nothing, and never fails. */
     List<Finding> examine(StoreSpec store, int shard, List<String> tables, @Nullable Long freeDiskBytes);
 
+    /** True once the shard's synchronous standbys have all that this run of its server has committed. False after a few seconds. */
+    default boolean awaitsStandbys(StoreSpec store, int shard, String run) {
+        return false;
+    }
+
     /** Connects only when first used. */
     Shard open(DatasetOrders dataset, int shard);
 

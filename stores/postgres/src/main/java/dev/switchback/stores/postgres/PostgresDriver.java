@@ -28,6 +28,7 @@ import dev.switchback.stores.api.MoveLeftovers;
 import dev.switchback.stores.api.PortClaims;
 import dev.switchback.stores.api.Shard;
 import dev.switchback.stores.api.StoreDriver;
+import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.api.Watch;
 import dev.switchback.stores.postgres.catalog.DefaultSettings;
 import dev.switchback.stores.postgres.catalog.DeferredDrops;
@@ -42,6 +43,7 @@ import dev.switchback.stores.postgres.index.UnfedAuthority;
 import dev.switchback.stores.postgres.jdbc.ChangePoller;
 import dev.switchback.stores.postgres.jdbc.ChangePollers;
 import dev.switchback.stores.postgres.jdbc.CommitMode;
+import dev.switchback.stores.postgres.jdbc.ConfirmedReads;
 import dev.switchback.stores.postgres.jdbc.Place;
 import dev.switchback.stores.postgres.jdbc.ReplyLimit;
 import dev.switchback.stores.postgres.jdbc.Server;
@@ -83,6 +85,7 @@ import dev.switchback.stores.postgres.shard.PostgresWatch;
 import dev.switchback.stores.postgres.shard.Survivor;
 import dev.switchback.stores.postgres.shard.WayBack;
 import dev.switchback.stores.postgres.sql.Names;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -471,6 +474,17 @@ public final class PostgresDriver implements StoreDriver {
 
     private ChangePoller pulse(StoreSpec store, int shard) {
         return pulses.of(server(store, shard));
+    }
+
+    @Override
+    public boolean awaitsStandbys(StoreSpec store, int shard, String run) {
+        Server server = server(store, shard);
+        try {
+            server.standbys().confirmedReads().await(server, ConfirmedReads.Seen.anything(run), Duration.ofSeconds(5));
+            return true;
+        } catch (StoreException _) {
+            return false;
+        }
     }
 
     @Override
