@@ -26,9 +26,11 @@ class SameSessionIT extends PortScenario {
         try {
             assertThat(reader.texts("FETCH 2 job")).containsExactly("1", "2");
             assertThatThrownBy(() -> worker.run("SELECT pg_advisory_lock(7)")).hasMessageStartingWith("57P01");
+            awaitTrouble("store_unreachable", Side.OLD.server);
         } finally {
             cluster.thaw(Side.OLD.server);
         }
+        awaitNoTrouble("store_unreachable");
 
         await("the lock is free", () -> store(Side.NEW).sum(HELD) == 0);
         assertThat(reader.texts("FETCH 2 job")).containsExactly("3", "4");
