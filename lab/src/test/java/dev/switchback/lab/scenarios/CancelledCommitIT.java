@@ -106,7 +106,7 @@ class CancelledCommitIT extends PortScenario {
 
     @Test
     void anAgentConfirmsTheReadsOfASessionWhoseRoleCanLogInNoMore() throws SQLException {
-        adopt(JdbcScenario.NOTES + "GRANT ALL ON notes TO PUBLIC", "{notes: {record_key: [id]}}");
+        adopt(JdbcScenario.NOTES + "GRANT USAGE ON SCHEMA public TO PUBLIC; GRANT ALL ON notes TO PUBLIC", "{notes: {record_key: [id]}}");
         DirectShards server = cluster.asSuperuser("main");
         String clerk = "clerk_" + System.nanoTime();
         server.execute("CREATE ROLE " + clerk + " LOGIN PASSWORD 'first'");

@@ -259,25 +259,19 @@ class HandoffTest extends PortFixture {
         }
     }
 
-    @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
-            statement_timeout | 1min | 0 | SET statement_timeout = 0
-            app.who           | a    | b | SELECT become_b()
-            """)
-    void soDoesOneThatIsTheNextStoresDefault(String name, String firstDefault, String chosen, String setting) {
+    @Test
+    void soDoesOneThatIsTheNextStoresDefault() {
         StandInStore next = new StandInStore();
-        store.execute("CREATE FUNCTION become_b() RETURNS text LANGUAGE sql AS $$ SELECT set_config('app.who', 'b', false) $$");
-        StandInStore.asSuperuser(store.name, "ALTER DATABASE %s SET %s = '%s'".formatted(store.name, name, firstDefault));
-        StandInStore.asSuperuser(next.name, "ALTER DATABASE %s SET %s = '%s'".formatted(next.name, name, chosen));
+        store.execute("ALTER DATABASE " + store.name + " SET statement_timeout = '1min'");
         try (RawClient client = client()) {
-            client.ask(setting);
+            client.ask("SET statement_timeout = 0");
             for (List<StandInStore> way : List.of(List.of(store, next), List.of(next, store))) {
                 way.getFirst().turn("CLOSED");
                 way.getLast().turn("ALONE");
                 router.route(way.getLast().at("127.0.0.1"));
 
-                assertThat(client.ask("SELECT current_database(); SHOW " + name))
-                        .contains("D:" + way.getLast().name + " ", "D:" + chosen + " ");
+                assertThat(client.ask("SELECT current_database(); SHOW statement_timeout"))
+                        .contains("D:" + way.getLast().name + " ", "D:0 ");
             }
         }
     }

@@ -250,10 +250,6 @@ public final class Carried {
     /** Tells the name of one that was refused, among them or among those that were sent before. */
     private void makeSettings(Upstream server, Map<String, Answer> made, Consumer<Optional<String>> then) {
         server.hasOwnSettings |= !settings.isEmpty();
-        // A custom one counts as the session's from now on, though it may be this server's default.
-        settings.entrySet().stream()
-                .filter(each -> each.getKey().contains(".") && !each.getValue().isEmpty())
-                .forEach(each -> clues.noteSetting(each.getKey()));
         settings.forEach((name, value) -> made.put(name, server.run(MAKE_SETTING, name, value)));
         server.whenQuiet(() -> then.accept(made.entrySet().stream()
                 .filter(each -> !each.getValue().succeeded())
