@@ -256,7 +256,8 @@ final class Shards implements AutoCloseable {
                 .filter(Objects::nonNull)
                 .flatMap(store -> IntStream.range(0, store.shards().size())
                         .filter(shard -> store.shardName(shard).equals(question.shard()))
-                        .mapToObj(shard -> Admission.onOwnThread(() -> driver.awaitsStandbys(store, shard, question.run())
+                        .mapToObj(shard -> Admission.onOwnThread(() -> driver.awaitsStandbys(
+                                        store, shard, question.run())
                                 ? new DataReply.Served(List.of())
                                 : DataReply.failed(504, "outcome_unknown", "no synchronous standby has answered"))))
                 .findFirst();

@@ -106,7 +106,9 @@ class CancelledCommitIT extends PortScenario {
 
     @Test
     void anAgentConfirmsTheReadsOfASessionWhoseRoleCanLogInNoMore() throws SQLException {
-        adopt(JdbcScenario.NOTES + "GRANT USAGE ON SCHEMA public TO PUBLIC; GRANT ALL ON notes TO PUBLIC", "{notes: {record_key: [id]}}");
+        adopt(
+                JdbcScenario.NOTES + "GRANT USAGE ON SCHEMA public TO PUBLIC; GRANT ALL ON notes TO PUBLIC",
+                "{notes: {record_key: [id]}}");
         DirectShards server = cluster.asSuperuser("main");
         String clerk = "clerk_" + System.nanoTime();
         server.execute("CREATE ROLE " + clerk + " LOGIN PASSWORD 'first'");
@@ -122,7 +124,9 @@ class CancelledCommitIT extends PortScenario {
         assertThat(reader.texts("SELECT id FROM notes")).containsExactly("7");
 
         configure("SET synchronous_commit = on");
-        await("the server knows", () -> textsIn(Side.OLD, "SHOW synchronous_commit").contains("on"));
+        await(
+                "the server knows",
+                () -> textsIn(Side.OLD, "SHOW synchronous_commit").contains("on"));
         assertThatThrownBy(() -> reader.run("SELECT id FROM notes")).hasMessageStartingWith("40001");
     }
 

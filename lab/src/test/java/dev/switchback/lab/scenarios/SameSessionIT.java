@@ -7,7 +7,8 @@ import org.junit.jupiter.api.Test;
 
 /** A session of the port goes on through an outage or a handoff only as the session that it was. */
 class SameSessionIT extends PortScenario {
-    private static final String HELD = "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND classid = 0 AND objid = 7";
+    private static final String HELD =
+            "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND classid = 0 AND objid = 7";
 
     private void moveNotes() {
         adopt(JdbcScenario.NOTES + "INSERT INTO notes SELECT generate_series(1, 9)", "{notes: {record_key: [id]}}");

@@ -80,7 +80,8 @@ final class RoutedEntry implements Entry {
         this.outwaitOrphansSql = calls.outwaitOrphans(links);
         this.requireNoOrphansSql = calls.requireNoOrphans(links);
         this.beforeCommitSql = calls.beforeCommit();
-        this.standbys = new Standbys("SHOW synchronous_standby_names", calls.awaitStandbys(), (int) admission.commitCheck());
+        this.standbys =
+                new Standbys("SHOW synchronous_standby_names", calls.awaitStandbys(), (int) admission.commitCheck());
         this.sealSql = calls.seal(admission.gaps());
         this.pass = pass;
         this.neighbours = new RoutedNeighbourhood(dataset, server, admission.hasNeighbours(), shared);

@@ -95,8 +95,9 @@ class StandbysTest extends PortFixture {
                 Statement statement = silence.createStatement();
                 RawClient client = client()) {
             statement.execute("SELECT pg_advisory_lock(6)");
-            client.send(RawClient.query("BEGIN; SELECT CASE n WHEN 1 THEN 'first' WHEN 100 THEN pg_advisory_xact_lock(6) || 'last'"
-                    + " ELSE repeat('x', 9000) END FROM generate_series(1, 100) n"));
+            client.send(RawClient.query(
+                    "BEGIN; SELECT CASE n WHEN 1 THEN 'first' WHEN 100 THEN pg_advisory_xact_lock(6) || 'last'"
+                            + " ELSE repeat('x', 9000) END FROM generate_series(1, 100) n"));
             assertThat(client.readUntil('D')).endsWith("D:first");
             router.standbys = new Entry.Standbys(NAMES, "SELECT 1 / 0", 0);
             statement.execute("SELECT pg_advisory_unlock(6)");

@@ -110,11 +110,16 @@ public final class ServerSeat implements Upstream.Listener, StoreSearch.Host {
             return CompletableFuture.completedFuture(false);
         }
         Supplier<CompletableFuture<Boolean>> byAgent =
-                () -> at.confirmByAgent(seat.store().name(), seat.startedAt()).thenApply(confirmed -> leavesItToAgents = confirmed);
+                () -> at.confirmByAgent(seat.store().name(), seat.startedAt())
+                        .thenApply(confirmed -> leavesItToAgents = confirmed);
         return leavesItToAgents
                 ? byAgent.get()
                 : StandbyConfirmer.confirm(
-                                login, seat.store(), seat.startedAt(), at.standbys().awaitSql(), seat.server().insistsOnStandbys)
+                                login,
+                                seat.store(),
+                                seat.startedAt(),
+                                at.standbys().awaitSql(),
+                                seat.server().insistsOnStandbys)
                         .exceptionallyCompose(_ -> byAgent.get());
     }
 

@@ -32,6 +32,8 @@ public record NumberPlaces(List<List<Item>> branches, Set<String> innerNumbers) 
             return items.size() == count ? items.get(place) : Item.OTHER;
         }
         int fromEnd = items.size() - (count - place);
-        return place < firstStar ? items.get(place) : fromEnd > items.lastIndexOf(Item.STAR) ? items.get(fromEnd) : Item.STAR;
+        return place < firstStar
+                ? items.get(place)
+                : fromEnd > items.lastIndexOf(Item.STAR) ? items.get(fromEnd) : Item.STAR;
     }
 }

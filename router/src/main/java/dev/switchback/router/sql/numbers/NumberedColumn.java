@@ -56,7 +56,8 @@ public record NumberedColumn(int place, Content content, int type, boolean isBin
             if (isOid || mayBeCast || type == REGTYPE) {
                 String name = Wire.readText(description.duplicate().readerIndex(nameAt));
                 content = table == 0
-                        ? ofComputed(question, type, question.resultOf(statement).hasNumberAt(place, count, name))
+                        ? ofComputed(
+                                question, type, question.resultOf(statement).hasNumberAt(place, count, name))
                         : ofStored(table, isFirstOfTable, name);
             } else {
                 content = types.mayHoldNumbers(type) ? Content.CONTAINERS : null;

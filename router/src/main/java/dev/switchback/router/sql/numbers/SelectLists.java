@@ -16,8 +16,22 @@ final class SelectLists {
     static final Set<String> GIVE_TYPE = Set.of("to_regtype", "pg_typeof");
 
     private static final Set<String> AFTER_LIST = Set.of(
-            "from", "into", "where", "group", "having", "window", "order", "limit", "offset", "fetch", "for",
-            "union", "intersect", "except", "select", "returning");
+            "from",
+            "into",
+            "where",
+            "group",
+            "having",
+            "window",
+            "order",
+            "limit",
+            "offset",
+            "fetch",
+            "for",
+            "union",
+            "intersect",
+            "except",
+            "select",
+            "returning");
     private static final Set<String> MAKE_PART_OF_ITEM = Set.of("as", "distinct", "within", ".");
     private static final Set<String> PASS_VALUES_ON =
             Set.of("min", "max", "array_agg", "unnest", "coalesce", "nullif", "array");
@@ -163,7 +177,9 @@ final class SelectLists {
         }
         Read read = read(item.from());
         int alias = tokens.is(read.next(), "as") ? read.next() + 1 : read.next();
-        return read.next() == item.to() || (alias + 1 == item.to() && tokens.isName(alias)) ? read.value() : Value.OTHER;
+        return read.next() == item.to() || (alias + 1 == item.to() && tokens.isName(alias))
+                ? read.value()
+                : Value.OTHER;
     }
 
     private Read read(int at) {
@@ -212,10 +228,8 @@ final class SelectLists {
                 return Value.OTHER;
             }
         }
-        Set<Value> values = items.stream()
-                .filter(item -> !isZero(item))
-                .map(this::valueOf)
-                .collect(Collectors.toSet());
+        Set<Value> values =
+                items.stream().filter(item -> !isZero(item)).map(this::valueOf).collect(Collectors.toSet());
         return values.size() == 1 ? values.iterator().next() : Value.OTHER;
     }
 
@@ -230,7 +244,8 @@ final class SelectLists {
         if (name.equals("regtype")) {
             return Value.REGTYPE;
         }
-        boolean staysNumber = INTEGERS.contains(name) ? value != Value.OTHER : TEXTS.contains(name) && value == Value.NUMBER;
+        boolean staysNumber =
+                INTEGERS.contains(name) ? value != Value.OTHER : TEXTS.contains(name) && value == Value.NUMBER;
         return staysNumber ? Value.NUMBER : Value.OTHER;
     }
 }

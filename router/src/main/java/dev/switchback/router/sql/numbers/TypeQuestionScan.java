@@ -158,7 +158,8 @@ final class TypeQuestionScan {
             isAsked |= isOfType;
             takesTypes |= isOfType;
             List<Integer> arguments = argumentsAfter(at + 1);
-            int place = function.equals(OF_PRIVILEGE) ? arguments.size() - 2 : TAKE_ANY_OBJECT.getOrDefault(function, 0);
+            int place =
+                    function.equals(OF_PRIVILEGE) ? arguments.size() - 2 : TAKE_ANY_OBJECT.getOrDefault(function, 0);
             for (int each = 0; each < arguments.size(); each++) {
                 meanings.put(arguments.get(each), isOfType && each == place ? Meaning.TYPE : Meaning.OTHER);
             }
@@ -238,7 +239,8 @@ final class TypeQuestionScan {
             return Meaning.OTHER;
         }
         String relation = relations.of(column, each -> isOid ? !WITHOUT_OID.contains(each) : each.equals(catalog));
-        if (relation.equals(Relations.UNKNOWN) || (isOfAnyObject && !namesCatalogOfTypes && Relations.isCatalog(relation))) {
+        if (relation.equals(Relations.UNKNOWN)
+                || (isOfAnyObject && !namesCatalogOfTypes && Relations.isCatalog(relation))) {
             return null;
         }
         return (isOid ? relation.equals(PG_TYPE) : Relations.isCatalog(relation)) ? Meaning.TYPE : Meaning.OTHER;

@@ -74,7 +74,9 @@ public final class Clearance {
      * @param isOfHeldCursors it reads nothing else
      */
     public void noteSource(boolean isOfHeldCursors) {
-        source = isOfHeldCursors && !server.hasUnclearedCommit && source != Source.TABLES ? Source.HELD_CURSORS : Source.TABLES;
+        source = isOfHeldCursors && !server.hasUnclearedCommit && source != Source.TABLES
+                ? Source.HELD_CURSORS
+                : Source.TABLES;
     }
 
     public void noteCount() {

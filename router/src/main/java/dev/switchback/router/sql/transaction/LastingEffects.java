@@ -41,7 +41,8 @@ public final class LastingEffects {
      */
     public void note(Statement statement, @Nullable CharSequence text, boolean changesSession, boolean isHeld) {
         hasRun = true;
-        mayWrite |= statement.callsFunction() || (statement.kind() != Kind.READ && statement.kind().mayTouchRows());
+        mayWrite |= statement.callsFunction()
+                || (statement.kind() != Kind.READ && statement.kind().mayTouchRows());
         areAllQueries &= statement.kind().takesSnapshot();
         areLikely |= changesSession
                 && (text == null

@@ -176,7 +176,8 @@ public final class TransactionEnd {
                     if (inBlock) {
                         insist.run();
                     } else {
-                        UnsettledReadCheck.askIfRepeatable(transaction, repeatable -> (repeatable ? commit : insist).run());
+                        UnsettledReadCheck.askIfRepeatable(
+                                transaction, repeatable -> (repeatable ? commit : insist).run());
                     }
                 },
                 _ -> refuseUncleared(refusal));

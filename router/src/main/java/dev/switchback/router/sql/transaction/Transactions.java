@@ -561,8 +561,8 @@ public final class Transactions {
     /** The client may not see what the open transaction has read, so that runs again elsewhere, or fails. */
     public void refuseUncleared(Transaction transaction, Diagnostic refusal, Runnable then) {
         host.pause();
-        Uncleared uncleared =
-                new Uncleared(transaction, replies, () -> startsOver(true), then, why -> withdraw(transaction, why, then));
+        Uncleared uncleared = new Uncleared(
+                transaction, replies, () -> startsOver(true), then, why -> withdraw(transaction, why, then));
         if (transaction.stage != Stage.OPEN) {
             withdraw(transaction, refusal, then);
         } else if (refusal.equals(PortErrors.ONE_COPY)) {

@@ -32,6 +32,7 @@ public final class PortErrors {
     /** Not 08006, which drivers also make up for a commit whose reply was lost. */
     public static final Diagnostic STORE_LOST =
             of(SqlState.ADMIN_SHUTDOWN, "the connection to the store was lost; the transaction had no effect");
+
     public static final Diagnostic NOT_VOUCHED = of(
             SqlState.SERIALIZATION_FAILURE,
             "the store has lost the authority; the transaction had no effect, so try it again");

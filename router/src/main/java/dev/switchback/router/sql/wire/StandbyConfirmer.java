@@ -49,10 +49,12 @@ public final class StandbyConfirmer implements Upstream.Listener {
      *
      * @param insists it waits even if the server's own commits do not
      */
-    public static CompletableFuture<Boolean> confirm(StoreLogin login, Destination store, String run, String awaitSql, boolean insists) {
+    public static CompletableFuture<Boolean> confirm(
+            StoreLogin login, Destination store, String run, String awaitSql, boolean insists) {
         Map<Key, StandbyConfirmer> all = login.endpoints().confirmers;
         StandbyConfirmer confirmer = all.computeIfAbsent(
-                new Key(store.server(), run, login.user(), insists), key -> new StandbyConfirmer(key, all, login.loop()));
+                new Key(store.server(), run, login.user(), insists),
+                key -> new StandbyConfirmer(key, all, login.loop()));
         CompletableFuture<Boolean> own = new CompletableFuture<>();
         confirmer.loop.soon(() -> confirmer.join(new Round(login, store, awaitSql, own)));
         return own;

@@ -421,7 +421,8 @@ class CancelledCommitTest {
                 assertThat(readersCommit(rig, "SET synchronous_commit = off")).isEqualTo("on true");
                 assertThat(readersCommit(rig, "SET synchronous_commit = local")).isEqualTo("on true");
 
-                String database = "DATABASE " + rig.database.texts("SELECT current_database()").getFirst();
+                String database = "DATABASE "
+                        + rig.database.texts("SELECT current_database()").getFirst();
                 chooseDefault(rig, database, "off");
                 assertThat(readersCommit(rig, "")).isEqualTo("on true");
                 chooseDefault(rig, database, "remote_apply");

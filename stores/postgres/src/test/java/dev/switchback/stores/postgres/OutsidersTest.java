@@ -24,8 +24,7 @@ class OutsidersTest {
                 .start()
                 .fill()) {
             try (PortSession migration = new PortSession(rig.old.connectOwner(), "main", Fixtures.DATASET)) {
-                assertThat(migration.enter().get("checks_reads").asBoolean())
-                        .isTrue();
+                assertThat(migration.enter().get("checks_reads").asBoolean()).isTrue();
                 commit(migration, """
                         CREATE TABLE note (account int REFERENCES account ON DELETE CASCADE) PARTITION BY LIST (account);
                         CREATE TABLE any_note PARTITION OF note DEFAULT; INSERT INTO note VALUES (2), (3)""");

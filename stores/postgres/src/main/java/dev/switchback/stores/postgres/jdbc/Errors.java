@@ -135,7 +135,8 @@ public final class Errors {
         }
         String message = String.valueOf(server.getMessage());
         if (isOfStandby(error)) {
-            return new StoreException(Kind.UNREACHABLE, "store_unreachable", "the server is a standby: " + message, error);
+            return new StoreException(
+                    Kind.UNREACHABLE, "store_unreachable", "the server is a standby: " + message, error);
         }
         if (OF_WRAPAROUND.contains(String.valueOf(server.getRoutine()))) {
             return new StoreException(Kind.FAILED, StoreException.REFUSES_WRITES, message, error);
