@@ -1,5 +1,7 @@
 package dev.switchback.core;
 
+import dev.switchback.protocol.spec.WhenDown;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.switchback.core.MoveScenario.DETACH;
 import static dev.switchback.core.MoveScenario.LEAVE;
 import static dev.switchback.core.MoveScenario.MOVE;
@@ -181,6 +183,19 @@ class DoubtfulDisksTest {
         move.restart(link.old);
 
         assertClosed("a delete that has been forgotten");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aDiskFromBeforeASuspensionWaitsToo() {
+        begin(MoveScenario.verified());
+        Epoch before = link.epoch;
+        move.kill(link.target).hear(WhenDown.SUSPEND_AFTER).tick().settle();
+        link.epoch = before;
+
+        move.restart(link.old).settle().restart(link.target).settle();
+
+        assertThat(link.inDoubt).as("it has not been readmitted").isTrue();
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -92,6 +93,28 @@ class AfterTheEndTest {
 
         assertThat(survivor.texts("SELECT nextval('accounts_id_seq') BETWEEN 2501 AND 5000"))
                 .containsExactly("t");
+    }
+
+    @Test
+    void aNewStoreFromBeforeCutoverGetsItsKeysAndTheFirstNumbersOfTypes() throws SQLException {
+        try (MoveRig group = MoveRig.ofGroup("""
+                CREATE TYPE mood AS ENUM ('glad'); CREATE TABLE people (id integer PRIMARY KEY, mood mood);
+                CREATE TABLE notes (id integer PRIMARY KEY, author integer CONSTRAINT of_author REFERENCES people)""")) {
+            Database store = group.start().fill().next.getFirst();
+            String numbers = Names.of(Fixtures.DATASET).template().fill("${state}.type_numbers");
+            SetSequencesTest.awaitTrue(group, store, "SELECT true FROM " + numbers);
+            Database.Backup backup = group.backUp(store);
+            group.cutOver().contract();
+            String shown = "SELECT numbers ->> 'mood'::regtype::oid::text FROM " + numbers;
+            List<String> afterContract = store.texts(shown);
+
+            backup.restore();
+            group.readmitAlone().awaitFacts(facts -> facts.admitted() && facts.move() == null);
+
+            assertThat(store.texts(shown)).isEqualTo(afterContract).doesNotContainNull();
+            assertThatThrownBy(() -> store.write("INSERT INTO notes VALUES (1, 7)"))
+                    .hasMessageContaining("of_author");
+        }
     }
 
     @Test

@@ -1,5 +1,7 @@
 package dev.switchback.stores.postgres;
 
+import dev.switchback.protocol.orders.ShardFacts;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -113,6 +115,18 @@ class DoubtfulDisksTest {
                 .containsExactly("1", "7");
         rig.forgetTheOldRun();
         rig.readmit().awaitRoutes();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void soDoesOneInADatabaseFromBeforeTheMoveThatIsPutBack() throws SQLException {
+        Database.Backup first = rig.old.setAside();
+        rig.readmitAlone().awaitFacts(ShardFacts::admitted).start().fill();
+        Rig.served(rig.send(Kind.PATCH, "1", "{\"tries\": 1}"));
+
+        rig.restoreAccepting(first.writtenAtOnce("UPDATE jobs SET tries = 7 WHERE id = 1"));
+
+        assertThat(rig.verify().faultyKeys("displaced_writes")).containsExactly("1");
     }
 
     /** PostgreSQL replies as it commits, so no code of ours can come between. */

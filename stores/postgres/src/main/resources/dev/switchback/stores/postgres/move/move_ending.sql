@@ -8,7 +8,8 @@ DO $take_over$ BEGIN
     RETURN;
   END IF;
   -- Another agent may have opened the store meanwhile, and its sequences must not then be set again.
-  PERFORM pg_advisory_xact_lock_shared(${structureLock}), pg_advisory_xact_lock(${carrierLock});
+  ${shareStructure}
+  ${lockCarrier}
   IF to_regproc(${codeName} || '.store_before_amending') IS NOT NULL THEN
     WHILE ${code}.store_before_amending() LOOP
     END LOOP;
