@@ -12,7 +12,8 @@
 **What failed on the way.**
 - Listing it among a table's flaws was the first idea. Those also stop the functions from being generated, so an ordinary concurrent detach would have held up an adopted table, and the move's removal.
 - A table change was to be only warned. But `CREATE OR REPLACE TRIGGER` does not reach such a partition, so its triggers kept our replaced functions from being dropped. Its plan is refused too.
-  A detach that is interrupted later can still hold up the next step that replaces the functions, until its `FINALIZE`.
+- A detach that was interrupted during a move then failed every look after `rollback --all`, with "cannot drop trigger". Such functions now wait on the shelf until the `FINALIZE`.
+  To drop the table's triggers and make them again would also free them, but would count as a load past our triggers.
 
 **Cost.** One probe of `pg_inherits` in each look at a move's server.
 

@@ -1,7 +1,5 @@
 package dev.switchback.core;
 
-import dev.switchback.protocol.spec.WhenDown;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.switchback.core.MoveScenario.DETACH;
 import static dev.switchback.core.MoveScenario.LEAVE;
 import static dev.switchback.core.MoveScenario.MOVE;
@@ -17,10 +15,12 @@ import dev.switchback.protocol.operator.MigrationStatus;
 import dev.switchback.protocol.operator.MigrationStatus.Phase;
 import dev.switchback.protocol.orders.LinkMark;
 import dev.switchback.protocol.orders.Throttle;
+import dev.switchback.protocol.spec.WhenDown;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A link opens unaided only if its two stores together provably hold all that it has reported. */
 class DoubtfulDisksTest {

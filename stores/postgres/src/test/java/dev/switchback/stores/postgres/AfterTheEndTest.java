@@ -1,6 +1,5 @@
 package dev.switchback.stores.postgres;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +9,7 @@ import dev.switchback.protocol.Json;
 import dev.switchback.stores.api.Deposit;
 import dev.switchback.stores.postgres.sql.Names;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -1,7 +1,5 @@
 package dev.switchback.stores.postgres;
 
-import dev.switchback.protocol.orders.ShardFacts;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -15,6 +13,7 @@ import dev.switchback.protocol.data.Operation.Kind;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.LinkMark;
 import dev.switchback.protocol.orders.MoveFacts;
+import dev.switchback.protocol.orders.ShardFacts;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -22,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the stores show of a disk that may lack something, and which links an agent keeps closed by itself. */
 class DoubtfulDisksTest {

@@ -78,6 +78,27 @@ class TakenAlongTest {
     }
 
     @Test
+    void oneInTheOldStoreDoesNotHoldUpTheWayBack() throws SQLException {
+        try (MoveRig rig = new MoveRig(SCHEMA, EVENTS).start().fill()) {
+            detachHalf(rig.old);
+
+            rig.remove().old.write("INSERT INTO events VALUES (12); INSERT INTO events_0 VALUES (3)");
+            rig.old.alter("ALTER TABLE events ADD note text");
+            SetSequencesTest.awaitTrue(rig, rig.old, "SELECT true FROM pg_namespace WHERE nspname ~ '^switchbackgone'");
+            // FINALIZE waits for older snapshots under its lock, and so can deadlock with any reader.
+            rig.stopAgent();
+            rig.old.alter("ALTER TABLE events " + FINALIZE);
+            SetSequencesTest.awaitTrue(
+                    rig.startAgent(),
+                    rig.old,
+                    "SELECT count(*) = 0 FROM pg_namespace WHERE nspname ~ '^switchbackgone'");
+
+            assertThat(rig.old.texts("SELECT id FROM events UNION ALL SELECT id FROM events_0 ORDER BY 1"))
+                    .containsExactly("1", "2", "3", "11", "12");
+        }
+    }
+
+    @Test
     void aWholeDatabasesDropDoesNotCascadeToAColumnThatHasNotMoved() throws SQLException {
         try (MoveRig rig = MoveRig.ofGroup(SCHEMA).start().fill().cutOver()) {
             rig.old.alterAsSuperuser("""

@@ -29,10 +29,16 @@ public final class DeferredDrops {
     public static String dropSchemaUnlessRead(String schema) {
         return "\nDO "
                 + Sql.literal(SCOPE.with("schema", Sql.literal(schema))
+                        .with("isCalled", isCalled("_schema"))
                         .with("drop", dropSchemas(schema))
                         .with("instead", shelveSchemas(schema))
                         .render("catalog/shelf#unless_read"))
                 + ";\n";
+    }
+
+    /** A condition: the replaced functions in the schema with this number must wait for a partition's detach to be finished. */
+    public static String isCalled(String namespace) {
+        return new SqlTemplate().with("namespace", namespace).render("catalog/shelf#is_called");
     }
 
     private static String shelveSchemas(String... schemas) {
@@ -146,7 +152,8 @@ public final class DeferredDrops {
         template = template.with("eventTriggers", template.render("catalog/shelf#event_triggers"))
                 .with("keyword", template.render("catalog/shelf#keyword"))
                 .with("shelfLock", Names.SHELF_LOCK + ", 0");
-        return template.with("due", template.render("catalog/shelf#due"));
+        return template.with(
+                "due", template.with("isCalled", isCalled("shelved.oid")).render("catalog/shelf#due"));
     }
 
     /** All that a dataset has on a shard. */

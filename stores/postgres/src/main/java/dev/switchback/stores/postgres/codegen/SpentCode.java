@@ -52,6 +52,7 @@ public record SpentCode(Names names) {
         return names.template()
                 .with("eventTriggers", DeferredDrops.eventTriggers())
                 .with("pins", DeferredDrops.pinsIn(names.oldCode()))
+                .with("isCalled", DeferredDrops.isCalled("to_regnamespace(" + Sql.literal(names.spentCode()) + ")"))
                 .with("spent", names.spentCode())
                 .with("spentName", Sql.literal(names.spentCode()))
                 .render("codegen/spent#" + part);

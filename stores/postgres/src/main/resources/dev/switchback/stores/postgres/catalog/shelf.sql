@@ -22,12 +22,19 @@ EXCEPTION
 ${instead}
 END
 
+-- name: is_called
+-- Whether a half-detached partition still calls a function of that schema. The replacing of its table's trigger has passed it over,
+-- and its own copy cannot be dropped.
+(EXISTS (SELECT FROM pg_inherits WHERE inhdetachpending) AND EXISTS (
+  SELECT FROM pg_trigger copy JOIN pg_trigger own ON own.oid = copy.tgparentid AND own.tgfoid <> copy.tgfoid
+  WHERE (SELECT pronamespace FROM pg_proc WHERE oid = copy.tgfoid) = ${namespace}))
+
 -- name: unless_read
 DECLARE
   _schema regnamespace := to_regnamespace(${schema});
 BEGIN
   PERFORM pg_stat_clear_snapshot();
-  IF NOT EXISTS (
+  IF NOT ${isCalled} AND NOT EXISTS (
     SELECT FROM pg_locks l JOIN pg_stat_activity a USING (pid)
     WHERE a.datname = current_database() AND a.application_name <> 'switchback' AND l.pid <> pg_backend_pid()
       AND l.mode = 'AccessShareLock' AND l.granted
@@ -120,8 +127,8 @@ replace(replace(_o.type, 'composite ', ''), ' object', '')
 
 -- name: due
 -- The event triggers have changed since it was last tried.
-SELECT oid, nspname FROM pg_namespace
-WHERE nspname >= 'switchbackgone_' AND nspname < 'switchbackgonf' AND pg_has_role(nspowner, 'USAGE')
+SELECT oid, nspname FROM pg_namespace shelved
+WHERE nspname >= 'switchbackgone_' AND nspname < 'switchbackgonf' AND pg_has_role(nspowner, 'USAGE') AND NOT ${isCalled}
   AND obj_description(oid, 'pg_namespace') IS DISTINCT FROM coalesce(${eventTriggers}, 'none')
 
 -- name: clear

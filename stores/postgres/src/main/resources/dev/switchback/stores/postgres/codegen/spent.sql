@@ -28,7 +28,7 @@ WHERE to_regnamespace(o.schema) = to_regnamespace(${oldCodeName})
 
 -- name: due
 EXISTS (SELECT FROM pg_depend WHERE (refclassid, refobjid) = ('pg_namespace'::regclass, to_regnamespace(${spentName}))
-          AND deptype = 'n') AND ${eventTriggers} IS NULL
+          AND deptype = 'n') AND ${eventTriggers} IS NULL AND NOT ${isCalled}
 
 -- name: empty
 -- The schema stays, because its going would have every session of the database plan everything anew.
@@ -36,6 +36,9 @@ DO $switchback$
 DECLARE
   _drop text;
 BEGIN
+  IF ${isCalled} THEN
+    RETURN;
+  END IF;
   PERFORM set_config('lock_timeout', '20ms', true);
   PERFORM FROM ${state}.state FOR UPDATE;
   FOR _drop IN
