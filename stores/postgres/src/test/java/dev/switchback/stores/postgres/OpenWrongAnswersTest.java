@@ -50,6 +50,7 @@ class OpenWrongAnswersTest {
         }
     }
 
+    /** The session that keeps the lock outlasts its agent by some seconds. */
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
     void anAdvisoryLockIsNotGrantedTwiceWhenTheAgentEnds() throws SQLException {
@@ -62,7 +63,7 @@ class OpenWrongAnswersTest {
             rig.stopAgent();
             rig.driver.close();
 
-            assertThatThrownBy(() -> next.write("SET lock_timeout = '30s'; SELECT pg_advisory_lock(7)"))
+            assertThatThrownBy(() -> next.write("SET lock_timeout = '90s'; SELECT pg_advisory_lock(7)"))
                     .hasFieldOrPropertyWithValue("SQLState", "55P03");
         }
     }
@@ -95,7 +96,8 @@ class OpenWrongAnswersTest {
     void aSerialThatASplitsNewTableGainsLeavesLastvalAlone() throws SQLException {
         try (Rig rig = new Rig(JOBS, TABLES).adopt()) {
             rig.migrate(rig.draft("ALTER TABLE jobs SPLIT (tries) INTO attempts"));
-            rig.database.alter("ALTER TABLE attempts ADD place serial; SELECT setval('attempts_place_seq', 50)");
+            rig.database.alter(
+                    "ALTER TABLE attempts ADD place serial; GRANT USAGE ON attempts_place_seq TO PUBLIC; SELECT setval('attempts_place_seq', 50)");
 
             rig.database.write("INSERT INTO jobs (tries) VALUES (1); UPDATE jobs SET tries = lastval() WHERE id = 3");
 
