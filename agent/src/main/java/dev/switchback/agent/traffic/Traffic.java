@@ -269,8 +269,9 @@ public final class Traffic {
                 writes.goSingly(WRITE_SINGLY_FOR);
             }
             boolean oneIsAtFault = e.kind() == StoreException.Kind.REJECTED || e.kind() == StoreException.Kind.FAILED;
-            if ((FailedCalls.isTooLarge(e) || oneIsAtFault) && group.size() > 1) {
-                return tryInParts(group, FailedCalls.isTooLarge(e) ? 1 : Math.ceilDiv(group.size(), 2), rowWait);
+            boolean eachGoesAlone = FailedCalls.isTooLarge(e) || e.isUnshareable();
+            if ((eachGoesAlone || oneIsAtFault) && group.size() > 1) {
+                return tryInParts(group, eachGoesAlone ? 1 : Math.ceilDiv(group.size(), 2), rowWait);
             }
             if (e.kind() == StoreException.Kind.CONTENDED) {
                 return group;

@@ -48,11 +48,15 @@ class TrafficTest {
 
     private final class Store implements Authority, Confirmer {
         private final AtomicBoolean locked = new AtomicBoolean(true);
+        private volatile boolean sharesCommits = true;
 
         @Override
         public Answers write(List<Operation> writes, Duration rowWait) {
             if (locked.getAndSet(false)) {
                 throw new StoreException(StoreException.Kind.CONTENDED, "busy", "locked", null);
+            }
+            if (!sharesCommits && writes.size() > 1) {
+                throw new StoreException(StoreException.Kind.CONTENDED, "busy", StoreException.UNSHAREABLE, null);
             }
             String bodies = writes.stream().map(Operation::body).collect(Collectors.joining(" "));
             if (bodies.contains("!")) {
@@ -121,5 +125,13 @@ class TrafficTest {
     void andOneOfThoseWritesCanStillFailAlone() {
         assertThat(writeTogether("1a", "1b", "1!", "1c")).containsExactly(200, 200, 422, 200);
         assertThat(commits).containsExactly("1a 1b", "1c");
+    }
+
+    @Test
+    void aRecordsWritesThatMayNotShareACommitGoOneByOne() {
+        store.sharesCommits = false;
+
+        assertThat(writeTogether("1a", "1b", "1c")).containsOnly(200);
+        assertThat(commits).containsExactly("1a", "1b", "1c");
     }
 }
