@@ -30,7 +30,9 @@ class OpenShortfallsTest extends OnAServer {
 
         store.write(layout, WriteAliases.FIRST, List.of(document("1", 1, "{'team':'copied'}")));
 
-        assertThat(behind.call("GET", "/motel_v1/_doc/1", "").at("/_source/team").asString())
+        assertThat(behind.call("GET", "/motel_v1/_doc/1", "")
+                        .at("/_source/team")
+                        .asString())
                 .isEqualTo(isAcknowledged ? "direct" : "copied");
     }
 
