@@ -7,7 +7,7 @@ import dev.switchback.lab.data.Pgbench;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** pgbench's whole database, with its foreign keys and its table with no key, moves as one group under TPC-B. */
+/** pgbench's whole database, with its foreign keys and its table with no key, moves as one group under TPC-B and a large batch. */
 class WholeDatabaseIT extends PortScenario {
     private static final String TRANSACTIONS = "SELECT count(*) FROM pgbench_history";
 
@@ -24,6 +24,9 @@ class WholeDatabaseIT extends PortScenario {
         for (int handoffs = 0; handoffs < 3; handoffs++) {
             handOver();
             long before = store(Side.OLD).sum(TRANSACTIONS);
+            if (serving() == Side.OLD) {
+                port().execute("UPDATE pgbench_accounts SET filler = 'batch' WHERE aid <= 21000");
+            }
             await("the clients go on", () -> store(Side.OLD).sum(TRANSACTIONS) > before + 20);
         }
         run("verify", "--wait");
@@ -38,6 +41,8 @@ class WholeDatabaseIT extends PortScenario {
         cluster.restartWhatIsDown();
 
         assertThat(store(Side.OLD).sum(TRANSACTIONS)).isEqualTo(acknowledged + 5);
+        assertThat(store(Side.OLD).sum("SELECT count(*) FROM pgbench_accounts WHERE filler = 'batch'"))
+                .isEqualTo(21_000);
         assertThat(Stream.of(
                                 "abalance) FROM pgbench_accounts",
                                 "tbalance) FROM pgbench_tellers",
