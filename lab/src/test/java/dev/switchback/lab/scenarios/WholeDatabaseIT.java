@@ -24,7 +24,8 @@ class WholeDatabaseIT extends PortScenario {
         for (int handoffs = 0; handoffs < 3; handoffs++) {
             handOver();
             long before = store(Side.OLD).sum(TRANSACTIONS);
-            if (serving() == Side.OLD) {
+            boolean isRolledBack = handoffs == 1;
+            if (isRolledBack) {
                 port().execute("UPDATE pgbench_accounts SET filler = 'batch' WHERE aid <= 21000");
             }
             await("the clients go on", () -> store(Side.OLD).sum(TRANSACTIONS) > before + 20);
