@@ -21,7 +21,7 @@ The verdict is the bound, and not the copy, because a repair or a mended misfit 
 Contract waits for a transaction of that database that has been open since before the last `verify`, even one that will never touch the table. It holds no lock meanwhile.
 
 ## What is left
-A query on a standby cannot be seen from the primary, and nor can a snapshot that is imported after the list was made. PostgreSQL's own table rewrites have the same gaps.
+This fix missed standbys, imported snapshots and corrected misfits. [A later one](older-snapshots-passed-a-swap.md) covers those, and keeps no list.
 
 ## What failed on the way
 `backend_xmin` alone will not do: one long writer in any database makes every new snapshot look old, and a busy database would never contract. So the first list for a

@@ -32,7 +32,8 @@ record Standby(Cluster cluster, String name, String primary) {
         return standby;
     }
 
-    private static Standby copied(Cluster cluster, String name, String primary) {
+    /** An asynchronous one. */
+    static Standby copied(Cluster cluster, String name, String primary) {
         Standby standby = new Standby(cluster, name, primary);
         String programs;
         try (SqlSession session = new SqlSession(standby.superuser(primary), 0)) {

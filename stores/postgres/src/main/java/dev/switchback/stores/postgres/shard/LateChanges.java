@@ -1,17 +1,13 @@
 package dev.switchback.stores.postgres.shard;
 
 import dev.switchback.stores.postgres.catalog.Attachment;
-import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.SqlText;
-import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.codegen.drift.Changes;
 import dev.switchback.stores.postgres.jdbc.Session;
-import dev.switchback.stores.postgres.model.Conversions;
 import dev.switchback.stores.postgres.model.Replacement;
 import dev.switchback.stores.postgres.shard.Uncarried.Change;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Sql;
-import dev.switchback.stores.postgres.sql.SqlTemplate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,27 +25,37 @@ record LateChanges(Session session, Names names, List<Replacement> replacements)
         return Sql.lines(replacements, this::statementsFor);
     }
 
-    private String statementsFor(Replacement pair) {
-        List<Changes.Column> renamed = renamedColumns(pair);
-        // Under their earlier names, a definition reads differently only if it has changed.
+    /** Comes first, under the lock. True if it has given the old tables columns or values, which must commit before the swap. */
+    boolean carryValues() {
+        boolean carried = false;
+        for (Replacement pair : replacements) {
+            List<Changes.Column> renamed = renamedColumns(pair);
+            List<String> added = namesOf(
+                    changesUnderEarlierNames(pair, renamed), change -> change.kind().equals("column"));
+            carried |= new LateValues(session, names, replacements, pair).carry(added);
+            session.execute(Unamended.renaming(renamed, Changes.Column::was, Changes.Column::now));
+        }
+        return carried;
+    }
+
+    /** It gives the columns those names, under which a definition reads differently only if it has changed. */
+    private List<Change> changesUnderEarlierNames(Replacement pair, List<Changes.Column> renamed) {
         session.execute(Unamended.renaming(renamed, Changes.Column::now, Changes.Column::was));
-        List<Change> changes = new Uncarried(session, names)
+        return new Uncarried(session, names)
                 .changes().stream()
                         .filter(change -> change.holder().equals(pair.table()))
                         .toList();
+    }
+
+    private String statementsFor(Replacement pair) {
+        List<Changes.Column> renamed = renamedColumns(pair);
+        List<Change> changes = changesUnderEarlierNames(pair, renamed);
         List<String> rules = namesOf(changes, change -> change.key().isRule());
-        List<String> added = namesOf(changes, change -> change.kind().equals("column"));
 
         List<String> script = new ArrayList<>();
         changes.stream()
                 .filter(change -> change.key().isRule() || change.now() == null)
                 .forEach(change -> script.add(forWaitingTable(pair, change)));
-        script.addAll(session.texts(
-                Replacement.SCOPE.render("shard/way_back#add_columns"),
-                pair.table(),
-                pair.staged(),
-                added.toArray(String[]::new)));
-        script.add(copyValues(pair, added));
         Replacement.attachments(session, List.of(pair.table())).stream()
                 .filter(rule -> rule.valid() && rule.kind().compareTo(Attachment.Kind.FOREIGN_KEY) < 0)
                 .filter(rule -> rule.relation().equals(pair.table()) && rules.contains(rule.name()))
@@ -91,38 +97,6 @@ record LateChanges(Session session, Names names, List<Replacement> replacements)
         }
         // An identity goes with the name.
         return change.kind().equals("identity of") ? "" : pair.forWaitingTable(change.key(), change.make());
-    }
-
-    private String copyValues(Replacement pair, List<String> added) {
-        List<Table.Column> columns = Table.require(session, pair.table()).columns().stream()
-                .filter(column -> added.contains(column.name()) && !column.generated())
-                .toList();
-        if (columns.isEmpty()) {
-            return "";
-        }
-        Table waiting = Table.require(session, pair.staged());
-        List<Table.Column> key =
-                MappedTable.ownKey(waiting).stream().map(waiting::column).toList();
-        Conversions conversions = new Conversions(replacements);
-        String block = new SqlTemplate()
-                .with("waiting", pair.staged())
-                .with("named", pair.table())
-                .with("assignments", Sql.list(columns, column -> column.quoted() + " = n." + column.quoted()))
-                .with(
-                        "sameRow",
-                        Sql.join(
-                                " AND ",
-                                key,
-                                part -> "w.%s = %s::%s%s"
-                                        .formatted(
-                                                part.quoted(),
-                                                conversions.convert(pair.table(), part, "n." + part.quoted()),
-                                                part.type(),
-                                                part.collate())))
-                .with("namedText", Sql.literal(pair.table()))
-                .with("columnsText", Sql.literal(Sql.list(columns, Table.Column::name)))
-                .render("shard/way_back#copy_values");
-        return "DO " + Sql.literal(block) + ";";
     }
 
     private static List<String> namesOf(List<Change> changes, Predicate<Change> wanted) {

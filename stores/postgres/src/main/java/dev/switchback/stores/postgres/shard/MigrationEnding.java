@@ -3,6 +3,7 @@ package dev.switchback.stores.postgres.shard;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.spec.Layout;
 import dev.switchback.stores.api.LockAttempt;
+import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.catalog.CatalogChange;
 import dev.switchback.stores.postgres.catalog.DeferredDrops;
 import dev.switchback.stores.postgres.catalog.DropTarget;
@@ -54,9 +55,7 @@ final class MigrationEnding {
         }
         // As after a restore, or in a migration that an earlier release began.
         boolean swapsNow = !expansion.replacements().isEmpty() && !expansion.swapped();
-        if (swapsNow) {
-            OlderSnapshots.requireNone(datasetShard, installed);
-        }
+        String requireNoOlderSnapshot = swapsNow ? outwaitOlderSnapshots(installed) : "";
         List<String> locked =
                 swapsNow ? TableSwap.toLock(datasetShard, installed.tables(), expansion) : installed.tables();
         datasetShard.stepFrom(installed, locked, LockMode.EVERYONE, session -> {
@@ -81,7 +80,7 @@ final class MigrationEnding {
                         locked,
                         attempt,
                         expansion,
-                        () -> session.execute(requireVerdict + dropCode() + drop));
+                        () -> session.execute(requireVerdict + requireNoOlderSnapshot + dropCode() + drop));
                 session.execute(replaced.drop());
                 Blueprint blueprint = datasetShard.blueprint(session, installed, next, List.of());
                 code.prepare(session, blueprint);
@@ -123,6 +122,12 @@ final class MigrationEnding {
         });
     }
 
+    /** Gives the statement that asks again under the lock. */
+    private String outwaitOlderSnapshots(Installed installed) {
+        return OlderSnapshots.outwait(datasetShard, installed)
+                .requireStillNone(datasetShard.names().code());
+    }
+
     private boolean isCutOverTo(Layout next) {
         try (Session session = datasetShard.server().brief()) {
             return session.isTrue(template.with("layout", next.id()).render("shard/shard#cut_over"));
@@ -147,6 +152,15 @@ final class MigrationEnding {
         List<String> known = swapsBack && !earlier.differForATable()
                 ? TableSwap.toLock(datasetShard, before.tables(), expansion)
                 : earlier.presentTables();
+        if (swapsBack && !hasCopiedValues()) {
+            datasetShard.stepFrom(before, known, LockMode.EVERYONE, session -> {
+                String renames = earlier.giveToTables(session);
+                session.execute(datasetShard.lock(before.tables(), LockMode.EVERYONE, attempt));
+                lateChanges(session, expansion).carryValues();
+                session.commit(renames);
+            });
+        }
+        String requireNoOlderSnapshot = swapsBack ? outwaitOlderSnapshots(before) : "";
         datasetShard.stepFrom(before, known, LockMode.EVERYONE, session -> {
             String renames = earlier.giveToTables(session);
             KeptRows salvage = new KeptRows(datasetShard.names(), before);
@@ -156,8 +170,14 @@ final class MigrationEnding {
                         .toList();
                 List<String> locked = TableSwap.toLock(session, datasetShard.names(), before.tables(), expansion);
                 TableSwap.run(session, datasetShard, locked, attempt, expansion, () -> {
+                    session.execute(requireNoOlderSnapshot);
+                    if (lateChanges(session, expansion).carryValues()) {
+                        session.commit(renames);
+                        throw new StoreException(
+                                StoreException.Kind.CONTENDED, "contended", "the old tables have just caught up", null);
+                    }
                     session.execute(salvage.ofRowsIn(going));
-                    String late = new LateChanges(session, datasetShard.names(), expansion.replacements()).statements();
+                    String late = lateChanges(session, expansion).statements();
                     session.execute(dropCode() + late);
                 });
             } else {
@@ -187,6 +207,16 @@ final class MigrationEnding {
                     + code.seal()
                     + renames);
         });
+    }
+
+    private boolean hasCopiedValues() {
+        try (Session session = datasetShard.server().brief()) {
+            return LateValues.haveBegun(session, datasetShard.names());
+        }
+    }
+
+    private LateChanges lateChanges(Session session, Expansion expansion) {
+        return new LateChanges(session, datasetShard.names(), expansion.replacements());
     }
 
     /** For a step that must change the tables before it can generate their functions. */

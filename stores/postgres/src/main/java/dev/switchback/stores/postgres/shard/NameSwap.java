@@ -80,7 +80,7 @@ record NameSwap(DatasetShard datasetShard, DatasetOrders orders, LockAttempt att
     /** Gives the names to the tables that wait. */
     void run(Installed installed) {
         Expansion expansion = Objects.requireNonNull(installed.expansion());
-        OlderSnapshots.requireNone(datasetShard, installed);
+        OlderSnapshots older = OlderSnapshots.outwait(datasetShard, installed);
         new SwappedRights(installed.tables()).requireNoOpenChange(datasetShard);
         EarlierNames earlier = new EarlierNames(datasetShard, installed, attempt);
         boolean renamed = expansion.swapped() && earlier.differ();
@@ -94,12 +94,12 @@ record NameSwap(DatasetShard datasetShard, DatasetOrders orders, LockAttempt att
                 List<String> locked = renamed
                         ? TableSwap.toLock(session, datasetShard.names(), installed.tables(), expansion)
                         : known;
-                swap(session, installed, expansion, locked, renames);
+                swap(session, installed, expansion, older, locked, renames);
             }
         });
     }
 
-    private void swap(Session session, Installed installed, Expansion expansion, List<String> locked, String renames) {
+    private void swap(Session session, Installed installed, Expansion expansion, OlderSnapshots older, List<String> locked, String renames) {
         Names names = datasetShard.names();
         CodeVersion stamp = CodeVersion.read(session, names);
         datasetShard.keepFromAltering(session, locked, attempt);
@@ -128,6 +128,7 @@ record NameSwap(DatasetShard datasetShard, DatasetOrders orders, LockAttempt att
         String statements = Sql.script(List.of(
                 swap.lockViews(),
                 template.render("shard/swap#require_unchanged"),
+                older.requireStillNone(names.oldCode()),
                 holdRights,
                 script.statements(),
                 template.render("shard/swap#trade_marks"),

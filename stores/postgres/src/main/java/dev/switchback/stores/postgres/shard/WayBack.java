@@ -67,6 +67,9 @@ public record WayBack(DatasetShard datasetShard, Function<DatasetOrders, Inspect
             carryValues();
             Refusals.throwIfAny(repair(orders, attempt).stream().toList());
         }
+        if (ask(lacks -> LateValues.haveBegun(lacks.session(), lacks.names()))) {
+            return false;
+        }
         try {
             try (Session session = datasetShard.server().background()) {
                 session.execute(datasetShard.names().template().render("shard/way_back#agree_to_overwritten"));

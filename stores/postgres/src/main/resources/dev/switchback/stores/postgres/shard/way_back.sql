@@ -107,19 +107,6 @@ SELECT format('ALTER TABLE %s ADD IF NOT EXISTS %I %s%s%s;', new_id, attname, fo
 FROM pair, pg_attribute a LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
 WHERE attrelid = old_id AND attname = ANY (?::text[]) ORDER BY attnum
 
--- name: copy_values
-DECLARE
-  _missed bigint;
-BEGIN
-  UPDATE ${waiting} w SET ${assignments} FROM ${named} n WHERE ${sameRow};
-  GET DIAGNOSTICS _missed = ROW_COUNT;
-  _missed := (SELECT count(*) FROM ${named}) - _missed;
-  IF _missed <> 0 THEN
-    RAISE '% rows of % have no row with their key in the old table, which would lose their %; save those columns and drop them',
-      _missed, ${namedText}, ${columnsText};
-  END IF;
-END
-
 -- name: trigger_versions
 SELECT md5(ARRAY(SELECT concat(oid, ' ', xmin) FROM pg_trigger
                  WHERE tgfoid IN (SELECT oid FROM pg_proc WHERE pronamespace = to_regnamespace(${codeName})) ORDER BY oid)::text)

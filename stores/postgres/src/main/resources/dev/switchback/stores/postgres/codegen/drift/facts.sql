@@ -59,8 +59,8 @@ END $switchback$;
 -- Of our own triggers on a table. One that was disabled and enabled again has a new xmin.
 CREATE FUNCTION ${code}.capture_mark(_table oid) RETURNS text LANGUAGE sql STABLE AS $switchback$
   SELECT string_agg(concat_ws(' ', oid, xmin, tgenabled), ',' ORDER BY oid) FROM pg_trigger WHERE tgrelid = _table AND tgname LIKE '%switchback\_%'
-    -- A landing makes that one, and drops it again before it commits.
-    AND tgname <> 'switchback_lent'
+    -- A landing makes the first, and drops it again before it commits. The second comes as a migration is removed.
+    AND tgname NOT IN ('switchback_lent', 'switchback_late_values')
 $switchback$;
 
 CREATE FUNCTION ${code}.read_facts(OUT facts ${code}.fact[], OUT objects oid[], OUT words name[]) LANGUAGE plpgsql STABLE

@@ -2,6 +2,9 @@
 -- Records are loaded without the tables that no mapping reads.
 
 -- name: functions
+-- A row by each transaction that has cleared a misfit or a difference. To a snapshot that misses one, the layouts differ.
+CREATE TABLE ${code}.caught_up ();
+
 CREATE TYPE ${code}.drift AS (key ${code}.key, kind text);
 
 -- Where the new tables' rows are not the ones that these records give.
@@ -47,6 +50,7 @@ BEGIN
   IF EXISTS (SELECT FROM ${state}.misfits) THEN
     DELETE FROM ${state}.misfits
     WHERE ctid = ANY (ARRAY(SELECT (SELECT t.ctid FROM ${state}.misfits t WHERE ${versionMatches}) FROM unnest(_keys) k));
+    INSERT INTO ${code}.caught_up SELECT WHERE FOUND;
   END IF;
 EXCEPTION WHEN ${dataErrors} THEN
   GET STACKED DIAGNOSTICS _context = PG_EXCEPTION_CONTEXT;

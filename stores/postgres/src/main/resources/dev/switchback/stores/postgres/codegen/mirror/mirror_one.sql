@@ -21,6 +21,7 @@ ${storeNew};
 ${oldRowChecks}
       IF _found._was_misfit THEN
         DELETE FROM ${state}.misfits t WHERE ${versionMatches};
+        INSERT INTO ${code}.caught_up DEFAULT VALUES;
       END IF;
       RETURN;
     EXCEPTION WHEN ${dataErrors} THEN

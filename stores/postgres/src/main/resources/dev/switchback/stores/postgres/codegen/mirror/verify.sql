@@ -89,6 +89,7 @@ BEGIN
     FOR k IN SELECT * FROM (SELECT ${keyNames} FROM ${state}.differences ORDER BY random() LIMIT 500) some_of_them ORDER BY ${keyNames} LOOP
       PERFORM ${code}.mend(k, _source) WHERE ${code}.diagnose(k) IS NOT NULL;
       DELETE FROM ${state}.differences t WHERE ${versionMatches} AND ${code}.diagnose(k) IS NULL;
+      INSERT INTO ${code}.caught_up SELECT WHERE FOUND;
     END LOOP;
   END IF;
 END $switchback$;
@@ -151,6 +152,9 @@ ${claimToVerify}
     PERFORM set_config('synchronous_commit', 'off', true);
   END IF;
   DELETE FROM ${state}.differences WHERE ctid = ANY (ARRAY(${differencesBetween}));
+  IF FOUND THEN
+    INSERT INTO ${code}.caught_up DEFAULT VALUES;
+  END IF;
   FOREACH _key IN ARRAY _suspects LOOP
     PERFORM ${code}.enter();
     IF _repair IS NOT NULL THEN
