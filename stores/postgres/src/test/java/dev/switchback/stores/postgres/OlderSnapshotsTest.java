@@ -152,7 +152,10 @@ class OlderSnapshotsTest {
             try (Connection later = reading(rig, "later")) {
                 rig.removeNewTables();
 
-                assertThat(text(later, "SELECT string_agg(concat(coupon, ' ', pg_typeof(total)), ', ' ORDER BY id) FROM sales"))
+                assertThat(
+                                text(
+                                        later,
+                                        "SELECT string_agg(concat(coupon, ' ', pg_typeof(total)), ', ' ORDER BY id) FROM sales"))
                         .isEqualTo("ok integer, new integer, new integer");
             }
         });
@@ -214,7 +217,8 @@ class OlderSnapshotsTest {
         assertThatThrownBy(swap::run)
                 .isInstanceOfSatisfying(
                         StoreException.class,
-                        held -> assertThat(held.holders()).as(held.getMessage())
+                        held -> assertThat(held.holders())
+                                .as(held.getMessage())
                                 .extracting(LockHolder::description)
                                 .singleElement()
                                 .asString()

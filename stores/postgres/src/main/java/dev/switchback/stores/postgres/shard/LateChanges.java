@@ -31,7 +31,8 @@ record LateChanges(Session session, Names names, List<Replacement> replacements)
         for (Replacement pair : replacements) {
             List<Changes.Column> renamed = renamedColumns(pair);
             List<String> added = namesOf(
-                    changesUnderEarlierNames(pair, renamed), change -> change.kind().equals("column"));
+                    changesUnderEarlierNames(pair, renamed),
+                    change -> change.kind().equals("column"));
             carried |= new LateValues(session, names, replacements, pair).carry(added);
             session.execute(Unamended.renaming(renamed, Changes.Column::was, Changes.Column::now));
         }

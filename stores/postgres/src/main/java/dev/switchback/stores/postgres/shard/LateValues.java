@@ -69,7 +69,11 @@ record LateValues(Session session, Names names, List<Replacement> replacements, 
                 .with("ofNamed", Sql.columns("n.", Table.names(stored)))
                 .with("assignments", Sql.list(stored, column -> column.quoted() + " = n." + column.quoted()))
                 .with("columnsText", Sql.literal(Sql.list(stored, Table.Column::name)))
-                .with("storingEntry", names.template().with("password", Sql.literal(names.code() + ".password")).render("codegen/blueprint/trust#storing_entry"))
+                .with(
+                        "storingEntry",
+                        names.template()
+                                .with("password", Sql.literal(names.code() + ".password"))
+                                .render("codegen/blueprint/trust#storing_entry"))
                 .with(
                         "sameRow",
                         Sql.join(

@@ -99,7 +99,13 @@ record NameSwap(DatasetShard datasetShard, DatasetOrders orders, LockAttempt att
         });
     }
 
-    private void swap(Session session, Installed installed, Expansion expansion, OlderSnapshots older, List<String> locked, String renames) {
+    private void swap(
+            Session session,
+            Installed installed,
+            Expansion expansion,
+            OlderSnapshots older,
+            List<String> locked,
+            String renames) {
         Names names = datasetShard.names();
         CodeVersion stamp = CodeVersion.read(session, names);
         datasetShard.keepFromAltering(session, locked, attempt);

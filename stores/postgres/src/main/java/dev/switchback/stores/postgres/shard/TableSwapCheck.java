@@ -72,6 +72,12 @@ public record TableSwapCheck(TableSwap tableSwap, Expansion expansion) {
                             row -> Blocker.of(CODE, row.getString(1), row.getString(2)),
                             each.table(),
                             each.staged()));
+            each.ask(session(), "unfinished_rules")
+                    .forEach(index -> blockers.add(Blocker.of(
+                            CODE,
+                            "the build of the unique index " + index + " has not ended, but it refuses duplicates, and "
+                                    + step() + " would lose it",
+                            "finish it with REINDEX INDEX CONCURRENTLY " + index + ", or drop it")));
             if (expansion.swapped()) {
                 // The old table is not meant to have all that the new one has.
                 continue;
@@ -213,6 +219,11 @@ public record TableSwapCheck(TableSwap tableSwap, Expansion expansion) {
                     + " takes the old one's name, owner, grants, sequences, triggers, policies, publications and comments"
                     + (atCutover ? ", and rollback swaps them back" : "") + ". The table without the name waits as "
                     + each.staged() + ".");
+            each.ask(session(), "identity_of_later_partitions")
+                    .forEach(
+                            identity -> remarks.note(
+                                    "Each partition of " + each.table() + " gets its " + identity
+                                            + ". One that you add later inherits none, so give it that yourself, or subscribers miss its deletes."));
             List<String> retyped = each.ask(session(), "retyped");
             if (!retyped.isEmpty()) {
                 remarks.warn(

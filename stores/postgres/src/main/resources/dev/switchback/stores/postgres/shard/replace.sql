@@ -80,6 +80,18 @@ FROM pair, old
 UNION ALL
 SELECT format('ALTER TABLE %s REPLICA IDENTITY %s;', f.oid::regclass, CASE old.relreplident WHEN 'f' THEN 'FULL' ELSE 'NOTHING' END)
 FROM old, family f WHERE old.relreplident IN ('f', 'n')
+UNION ALL
+-- A partition logs its own identity, and inherits none. Its index may come only after the copy, but is there for the swap.
+SELECT format('ALTER TABLE %s REPLICA IDENTITY USING INDEX %I;', f.oid::regclass, own.relname)
+FROM family f JOIN pg_index i ON indrelid = f.oid AND indisvalid AND indisunique JOIN pg_class own ON own.oid = i.indexrelid
+WHERE f.relispartition AND f.relreplident = 'd'
+  AND (SELECT relname FROM pg_class WHERE oid = pg_partition_root(own.oid))
+    = (SELECT relname FROM pair JOIN pg_index ON indrelid = old_id AND indisreplident JOIN pg_class c ON c.oid = indexrelid)
+
+-- name: identity_of_later_partitions
+${pair}
+SELECT format('REPLICA IDENTITY %s', CASE o.relreplident WHEN 'f' THEN 'FULL' ELSE 'USING INDEX' END)
+FROM pair, pg_class o, pg_class n WHERE o.oid = old_id AND n.oid = new_id AND n.relkind = 'p' AND o.relreplident IN ('f', 'i')
 
 -- name: storage
 -- The old table's settings. A storage option that the plan gave stays.
@@ -212,6 +224,14 @@ UNION ALL SELECT format('constraint %I', conname), pg_get_constraintdef(oid), co
 UNION ALL SELECT format('index %I', c.relname), CASE WHEN indisunique THEN 'UNIQUE' ELSE '' END || substring(pg_get_indexdef(c.oid) FROM ' USING .*'), indisunique
           FROM t, pg_index JOIN pg_class c ON c.oid = indexrelid
           WHERE indrelid = id AND indisvalid AND NOT EXISTS (SELECT FROM pg_constraint WHERE conindid = c.oid AND conrelid = id AND contype <> 'f')
+
+-- name: unfinished_rules
+-- A concurrent build that was cancelled late leaves an index that is not valid, but refuses duplicates. That of a REINDEX has a valid twin.
+${pair},
+rule AS (SELECT indexrelid, indrelid, indisvalid, substring(pg_get_indexdef(indexrelid) FROM ' USING .*') AS definition
+         FROM pair JOIN pg_index ON indrelid IN (old_id, new_id) WHERE indisunique AND indisready)
+SELECT indexrelid::regclass::text FROM pair JOIN rule ON indrelid = old_id
+WHERE NOT indisvalid AND definition NOT IN (SELECT definition FROM rule WHERE indisvalid) ORDER BY 1
 
 -- name: beyond_our_rights
 ${reach}

@@ -9,5 +9,5 @@ SELECT (pg_identify_object('pg_class'::regclass, i.indrelid, 0)).identity AS tab
        ARRAY(SELECT coalesce((SELECT attname::text FROM pg_attribute WHERE (attrelid, attname::text) = (i.indrelid, typed)), folded)
              FROM unnest(?::text[], ?::text[]) k(typed, folded)) AS record_key
 FROM pg_index i JOIN pg_class c ON c.oid = i.indexrelid
-WHERE i.indrelid = to_regclass(?) AND (i.indisunique OR i.indisexclusion) AND i.indisvalid
+WHERE i.indrelid = to_regclass(?) AND (i.indisunique OR i.indisexclusion) AND i.indisready
 ORDER BY c.relname
