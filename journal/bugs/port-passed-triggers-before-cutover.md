@@ -16,19 +16,20 @@ turned our triggers off, but not a write while another session had left them off
 
 | The transaction | It is |
 |---|---|
-| Attached a partition, or rewrote a table to fill an added column | Carried: each record with a row there is posted like a write |
+| Attached a partition of up to 500 rows, or rewrote a table to fill an added column | Carried: each record with a row there is posted like a write |
 | Turned our triggers off, or wrote while they were off | Refused with `0A000`, in both stores |
-| Dropped or detached a partition, gave a moving table's name to another, or made a table inherit from one | Refused |
+| Attached a larger one, dropped or detached one, gave a moving table's name to another, or made a table inherit from one | Refused |
 
 A procedure that commits by itself can be judged only afterwards. Its attached rows are posted, and for the rest its client gets `08007`, and no acknowledgement.
 
 ## What failed on the way
+- At first a partition of any size was carried. The new store lacks it until its amendment, so each row became a misfit. With 30,000 rows, on a busy machine, the port's reads failed and the amendment had not ended 80 s later.
 - To post the rows of a load with our triggers off would miss its deletes, which leave nothing to read.
 - To post a detached partition's rows as deletes would, after a restore, empty the very table that the user had set aside as an archive.
 - The server's counts of written rows include a session's last second, and what a savepoint has undone. So they only spare the look at the locks, which decides.
 
 ## Cost
-A job that drops or detaches partitions must do so directly until contract, as it already must after cutover. An attach costs as much as inserting its rows, and the port's other SQL waits for them as for any large transaction.
+A job that drops or detaches partitions must do so directly until contract, as it already must after cutover. So must one that attaches a large partition. A rewrite costs as much as an `UPDATE` of every row.
 A commit that has changed no catalog pays for three counts and one cached answer.
 
 ## What is left

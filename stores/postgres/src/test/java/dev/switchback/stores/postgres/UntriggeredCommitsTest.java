@@ -42,6 +42,9 @@ class UntriggeredCommitsTest {
                 expectRefusal(rig, load, "our triggers on");
             }
             expectRefusal(rig, "ALTER TABLE sales DETACH PARTITION sales_1", "a partition has left");
+            expectRefusal(rig, """
+                    INSERT INTO staff SELECT generate_series(1000, 1500); CREATE TABLE sales_2 (LIKE sales);
+                    INSERT INTO sales_2 SELECT generate_series(1000, 1500); ALTER TABLE sales ATTACH PARTITION sales_2 DEFAULT""", "over 500 rows");
             expectRefusal(rig, "DROP TABLE sales_1", "a partition has left");
             expectRefusal(rig, """
                     CREATE TABLE fresh (LIKE staff); INSERT INTO fresh VALUES (1, 'after');
@@ -65,6 +68,11 @@ class UntriggeredCommitsTest {
             commit(rig, "SAVEPOINT s;" + OFF + UPDATE + "DROP TABLE sales_1; ROLLBACK TO s;" + UPDATE);
             commit(rig, "CREATE INDEX notes ON sales (note); DELETE FROM sales");
             commit(rig, "DROP INDEX notes; INSERT INTO sales VALUES (1, 'after')");
+            try (PortSession job = owner(rig)) {
+                job.begin().run("""
+                        INSERT INTO staff SELECT generate_series(1000, 1500); CREATE TABLE sales_2 PARTITION OF sales DEFAULT;
+                        INSERT INTO sales SELECT generate_series(1000, 1500)""").call("before_commit()");
+            }
             commit(rig, "CREATE TABLE sales_2 PARTITION OF sales FOR VALUES FROM (100) TO (200);" + UPDATE);
 
             rig.awaitEntries(0);

@@ -90,16 +90,32 @@ BEGIN
   END IF;
 END $switchback$;
 
--- Each record that has a row in this table or partition. One that our role may not read by its own name is read through the moving table.
-CREATE FUNCTION ${code}.post_rows_of(_table regclass, _moving text) RETURNS void LANGUAGE plpgsql ${pinned} SET jit = off AS $switchback$
+-- Whether the first of this line was created as a partition, so that its row trigger has seen all that it holds.
+CREATE FUNCTION ${code}.was_born_watched(_line oid[]) RETURNS boolean LANGUAGE plpgsql STABLE AS $switchback$
 BEGIN
+  RETURN (SELECT ${wasAlwaysCaptured} FROM (SELECT _line[1], trim_array(_line, 1)) present(id, line)
+          WHERE NOT EXISTS (SELECT FROM ${code}.agreed WHERE kind = 'partition' AND to_regclass(name) = _line[1])) IS TRUE;
+END $switchback$;
+
+-- Each record that has a row in this table or partition. One that our role may not read by its own name is read through the moving table.
+-- The new store lacks a partition that has just come, and keeps its rows as misfits, one by one, while the port waits. So those must be few.
+CREATE FUNCTION ${code}.post_rows_of(_table regclass, _moving text, _has_come boolean) RETURNS void LANGUAGE plpgsql ${pinned} SET jit = off AS $switchback$
+DECLARE
+  _source text := CASE WHEN has_table_privilege(_table, 'SELECT') AND NOT row_security_active(_table) THEN _table::text ELSE _moving END;
+  _are_many boolean;
+BEGIN
+  IF _has_come THEN
+    EXECUTE format('SELECT EXISTS (SELECT FROM %s WHERE tableoid = $1 OFFSET ${mostArriving})', _source) INTO _are_many USING _table;
+    PERFORM ${code}.refuse_untriggered(format('%s comes with over ${mostArriving} rows', _table),
+      'Add the partition empty, and fill it once it has been carried, in about a minute. Or attach it directly on the old store.')
+    WHERE _are_many;
+  END IF;
   EXECUTE format(
     'SELECT count(*) FROM (
        SELECT %1$s.capture(array_agg(key)) FROM (
          SELECT key, row_number() OVER () AS n FROM (SELECT DISTINCT ROW(%2$s)::%1$s.key AS key FROM %3$s t WHERE t.tableoid = $1 AND (%2$s) IS NOT NULL) k) numbered
        GROUP BY n / ${batchSize}) posted',
-    ${codeName}, (SELECT parts FROM ${code}.record_keys WHERE relation = _moving),
-    CASE WHEN has_table_privilege(_table, 'SELECT') AND NOT row_security_active(_table) THEN _table::text ELSE _moving END)
+    ${codeName}, (SELECT parts FROM ${code}.record_keys WHERE relation = _moving), _source)
   USING _table;
 END $switchback$;
 
@@ -111,17 +127,18 @@ DECLARE
 BEGIN
   FOR _table IN
     WITH held AS MATERIALIZED (SELECT relation AS id FROM pg_lock_status() WHERE pid = pg_backend_pid() AND mode = 'AccessExclusiveLock')
-    SELECT id::regclass, relation, (SELECT ${code}.is_own_row(xmin) FROM pg_attribute WHERE (attrelid, attnum) = (id, -1)) AS is_new
-    FROM ${code}.moving_family
+    SELECT id::regclass, relation, (SELECT ${code}.is_own_row(xmin) FROM pg_attribute WHERE (attrelid, attnum) = (id, -1)) AS is_new, has_come
+    FROM ${code}.moving_family,
+      LATERAL (SELECT relispartition AND EXISTS (SELECT FROM pg_inherits WHERE inhrelid = ANY (trim_array(line, 1)) AND ${code}.is_own_row(xmin))) c(has_come)
     WHERE relkind = 'r' AND id IN (TABLE held) AND CASE
-      WHEN relispartition AND EXISTS (SELECT FROM pg_inherits WHERE inhrelid = ANY (trim_array(line, 1)) AND ${code}.is_own_row(xmin)) THEN true
+      WHEN has_come THEN NOT ${code}.was_born_watched(line)
       WHEN relfilenode <> id AND relfilenode IN (TABLE held) AND (relispartition OR cardinality(line) = 1) THEN EXISTS (
         SELECT FROM pg_attribute WHERE attrelid = id AND attnum > 0 AND NOT attisdropped AND attgenerated = '' AND ${code}.is_own_row(xmin)) END
   LOOP
     IF NOT _table.is_new AND current_setting('transaction_isolation') NOT LIKE 'read%committed' AND pg_relation_size(_table.id) > 0 THEN
       PERFORM ${code}.refuse_untriggered(format('this transaction''s snapshot may not show every row of %s', _table.id), 'Run it at READ COMMITTED.');
     END IF;
-    PERFORM ${code}.post_rows_of(_table.id, _table.relation);
+    PERFORM ${code}.post_rows_of(_table.id, _table.relation, _table.has_come);
   END LOOP;
 END $switchback$;
 
@@ -145,10 +162,10 @@ BEGIN
     RAISE feature_not_supported USING
       MESSAGE = 'switchback: our triggers were off, or a partition has left, so what the procedure has committed may have one copy';
   END IF;
-  PERFORM ${code}.post_rows_of(id, relation)
+  PERFORM ${code}.post_rows_of(id, relation, was IS NULL)
   FROM ${code}.moving_family, LATERAL (SELECT _before -> 'files' ->> id::text, _now -> 'files' ->> id::text) f(was, now)
   WHERE relkind = 'r' AND (relispartition OR cardinality(line) = 1)
-    AND (was IS NULL OR split_part(was, ' ', 1) <> split_part(now, ' ', 1) AND split_part(was, ' ', 2) <> split_part(now, ' ', 2));
+    AND (was IS NULL AND NOT ${code}.was_born_watched(line) OR split_part(was, ' ', 1) <> split_part(now, ' ', 1) AND split_part(was, ' ', 2) <> split_part(now, ' ', 2));
 END $switchback$;
 
 -- name: before_commits
