@@ -11,5 +11,9 @@ The next request's rows waited for that check, which waited for the end of those
 ## Fix
 It looks once the server is quiet, in the wait that it made anyway.
 
-## Test
-`OtherCopiesTest.theErrorOfAStatementThatTouchesNoRowsLeavesNothingToCheck`
+That also mends the error of a block's first `DO` or `EXPLAIN`, which the same tester saw come from a stale copy. And a `COPY` of no rows now waits, as a `SELECT` of none does.
+
+Notices still wait for nothing. Holding them has not been tried: a migration that raises one while it locks a table would then wait for the other store with that lock held.
+
+## Tests
+`OtherCopiesTest.theErrorOfAStatementThatTouchesNoRowsLeavesNothingToCheck` and `SettlingTest.anEmptyCopyTellsAsMuchAsARow`. `SettlingTest.soDoesANotice` is expected to fail.

@@ -510,7 +510,7 @@ final class Conversation implements Transactions.Host {
         }
         if (transaction != null && !midResult && transaction.work.hasRun()) {
             // That there is no row tells as much as a row does.
-            if (tag.equals("SELECT 0") || tag.equals("FETCH 0")) {
+            if (tag.equals("SELECT 0") || tag.equals("FETCH 0") || tag.equals("COPY 0")) {
                 transaction.work.noteRows();
                 transaction.clearance.noteResult();
             } else {

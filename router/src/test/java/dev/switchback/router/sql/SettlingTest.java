@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Before cutover, a client hears of nothing that only the old store has. */
 class SettlingTest extends PortFixture {
@@ -87,6 +88,26 @@ class SettlingTest extends PortFixture {
 
             settling.complete(true);
             assertThat(client.read()).doesNotContain("closed");
+        }
+    }
+
+    @Test
+    void anEmptyCopyTellsAsMuchAsARow() {
+        store.execute("UPDATE fence SET unsettled = true");
+        router.denied.add("settleReads");
+        try (RawClient client = client()) {
+            assertThat(client.ask("BEGIN; COPY notes TO STDOUT")).endsWith("E:40001 Z:E");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void soDoesANotice() {
+        store.execute("UPDATE fence SET unsettled = true");
+        router.denied.add("settleReads");
+        try (RawClient client = client()) {
+            assertThat(client.ask("DO $$ BEGIN RAISE NOTICE '%', (SELECT count(*) FROM notes); END $$"))
+                    .doesNotContain("N:");
         }
     }
 
