@@ -20,8 +20,10 @@ Behind a pooler the same text was sent with each transaction. The commits that p
 In a session of our own the choice outlasts its transaction, so it also holds for `COMMIT PREPARED` and a concurrent build.
 The first try left the setting in a pooler's session, from the query that finds out whether there is a pooler. `ManagedServerTest` caught that.
 
+A later tester showed that a database's or a role's `local` is fixed at login too. A session that logged in with such a value now checks in each transaction that it is still stored, and otherwise takes `on`.
+
 ## Cost
 One more small statement in each of an agent's calls, in the same round trip.
 
 ## Test
-`CancelledCommitTest.aSessionThatIsOpenFollowsTheServersSetting`, with and without a pooler.
+`CancelledCommitTest.aSessionThatIsOpenFollowsTheServersSetting`, with and without a pooler, and `norDoesItKeepADatabasesValueThatHasBeenTakenBack`.

@@ -11,11 +11,12 @@ The last three questions were not scanned, or their unsure operands were dropped
 
 ## Fix
 `SelectLists` reads each statement's select list by a small grammar: a catalog's column, `pg_typeof` or a `regtype`, through casts, subqueries, arrays and a few functions that pass values on.
-A column is changed by its place, and only if its whole item is such a number in every branch of a `UNION`. A name counts only for a subquery's column, in a statement that reads catalogs alone.
+A column is changed by its place, and only if its whole item is such a number in every branch of a `UNION`. A name counts only for a subquery's column.
+A later tester broke the first version: it skipped a first branch in brackets, so a `NULL` in the second proved the place. It also read no `CASE` or `string_agg`.
 Built-in views and users' tables keep their values. `has_type_privilege` is answered, and the other two end the session, as other unsure numbers do.
 
 ## Cost
-A number that is cast to an integer inside a `CASE` or another expression is now the store's own.
+A number that is cast to an integer inside any other expression, such as a sum or a concatenation, is now the store's own.
 
 ## Tests
 `TypeNumbersTest.soAreItsColumnsThatAreNamedLikeACatalogs`, `aStoredRegtypeKeepsItsNumberInBinaryForm`, `soDoesOneThatWouldFindNothing` and `aNumberFindsTheTypeOrTheTableByWhatItIsUsedFor`.

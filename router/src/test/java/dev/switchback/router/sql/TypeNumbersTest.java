@@ -289,6 +289,9 @@ class TypeNumbersTest extends PortFixture {
             mood   | 'mood'::regtype::oid::int
             mood   | min(e.enumtypid::int) AS n FROM moods, pg_enum e
             mood   | n FROM (SELECT enumtypid::int AS n FROM pg_enum) s
+            mood   | t FROM (SELECT pg_typeof(mood)::oid AS t FROM moods) x
+            mood   | CASE WHEN mood IS NOT NULL THEN pg_typeof(mood)::oid END FROM moods
+            mood   | string_agg(enumtypid::text, ',') FROM pg_enum
             mood   | * FROM (SELECT enumtypid::int AS n FROM pg_enum) s
             mood   | (SELECT DISTINCT enumtypid FROM pg_enum)::text, * FROM moods
             mood   | coalesce(to_regtype('mood')::oid, 0)::int UNION ALL SELECT NULL
@@ -521,6 +524,7 @@ class TypeNumbersTest extends PortFixture {
             @ | SELECT max(qty), pg_typeof(max(qty))::text FROM links
             @ | SELECT max(qty), max(t.oid::int) FROM links, pg_type t
             @ | SELECT CASE WHEN pg_typeof(qty)::oid::int > 0 THEN qty END FROM links
+            @ | (SELECT qty, pg_typeof(qty)::text FROM links LIMIT 1) UNION ALL SELECT NULL, 'end'
             @ | SELECT qty + 0 * pg_typeof(qty)::oid::int FROM links
             @ | SELECT qty + 0 FROM links UNION ALL SELECT enumtypid::int FROM pg_enum WHERE false
             @ | SELECT enumtypid::int AS n FROM pg_enum LIMIT 0; SELECT qty + 0 AS n FROM links

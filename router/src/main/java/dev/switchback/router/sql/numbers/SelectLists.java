@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,6 +33,7 @@ final class SelectLists {
             "except",
             "select",
             "returning");
+    private static final Set<String> SET_OPERATIONS = Set.of("union", "intersect", "except");
     private static final Set<String> MAKE_PART_OF_ITEM = Set.of("as", "distinct", "within", ".");
     private static final Set<String> PASS_VALUES_ON =
             Set.of("min", "max", "array_agg", "unnest", "coalesce", "nullif", "array");
@@ -55,12 +57,16 @@ final class SelectLists {
 
     private final SqlTokens tokens;
     private final IntPredicate isTypeColumn;
+    private final IntPredicate isApplications;
+    private final boolean readsApplication;
     private final Map<Integer, Integer> closings = new HashMap<>();
     private final List<Integer> innerSelects = new ArrayList<>();
     private Set<String> innerNumbers = Set.of();
 
-    /** @param readsApplication a name in an outer query may then be one of its columns */
-    SelectLists(SqlTokens tokens, IntPredicate isTypeColumn, boolean readsApplication) {
+    /** @param readsApplication a star may then stand for its columns */
+    SelectLists(SqlTokens tokens, IntPredicate isTypeColumn, IntPredicate isApplications, boolean readsApplication) {
+        this.isApplications = isApplications;
+        this.readsApplication = readsApplication;
         this.tokens = tokens;
         this.isTypeColumn = isTypeColumn;
         Deque<Integer> open = new ArrayDeque<>();
@@ -73,7 +79,7 @@ final class SelectLists {
                 innerSelects.add(at);
             }
         }
-        innerNumbers = readsApplication ? Set.of() : namesOfInnerNumbers();
+        innerNumbers = namesOfInnerNumbers();
     }
 
     /** A name counts only if every item that is given it is a number. */
@@ -83,7 +89,7 @@ final class SelectLists {
             for (Span item : itemsAfter(select)) {
                 int last = item.to() - 1;
                 int column = tokens.is(item.from() + 1, ".") ? item.from() + 2 : item.from();
-                if (column != last) {
+                if (column != last || (tokens.isName(column) && isApplications.test(column))) {
                     boolean hasAlias = tokens.isName(last) && !tokens.followsCastSign(last);
                     byName.merge(tokens.word(hasAlias ? last : column), isNumber(item), Boolean::logicalAnd);
                 }
@@ -115,11 +121,11 @@ final class SelectLists {
             }
             if (tokens.is(at, "select") || tokens.is(at, "returning")) {
                 branches.add(itemsAfter(at).stream().map(this::kindOf).toList());
-            } else if (!branches.isEmpty() && isBranchWithNoList(at)) {
+            } else if (isBranchWithNoList(at) || (branches.isEmpty() && SET_OPERATIONS.contains(tokens.word(at)))) {
                 branches.add(List.of(NumberPlaces.Item.STAR));
             }
         }
-        return new NumberPlaces(branches, innerNumbers);
+        return new NumberPlaces(branches, readsApplication ? Set.of() : innerNumbers);
     }
 
     private boolean isBranchWithNoList(int at) {
@@ -192,6 +198,9 @@ final class SelectLists {
     }
 
     private Read readUncast(int at) {
+        if (tokens.is(at, "case")) {
+            return readCase(at);
+        }
         if (tokens.is(at, "(")) {
             return new Read(within(at), past(at));
         }
@@ -201,12 +210,33 @@ final class SelectLists {
         int column = tokens.is(at + 1, ".") ? at + 2 : at;
         boolean isNumber = tokens.isName(column)
                 && (tokens.is(column, "null")
-                        || innerNumbers.contains(tokens.word(column))
+                        || (innerNumbers.contains(tokens.word(column)) && !isApplications.test(column))
                         || isTypeColumn.test(column));
         return new Read(isNumber ? Value.NUMBER : Value.OTHER, column + 1);
     }
 
+    private Read readCase(int start) {
+        Set<Value> values = new HashSet<>();
+        int at = start + 1;
+        for (; !tokens.is(at, "end"); at = past(at)) {
+            if (tokens.is(at, "case") || at - start > LONGEST_ITEM) {
+                return new Read(Value.OTHER, at);
+            }
+            if (tokens.is(at, "then") || tokens.is(at, "else")) {
+                Read result = tokens.is(at + 1, "case") ? new Read(Value.OTHER, at) : read(at + 1);
+                values.add(
+                        Set.of("when", "else", "end").contains(tokens.word(result.next()))
+                                ? result.value()
+                                : Value.OTHER);
+            }
+        }
+        return new Read(values.size() == 1 ? values.iterator().next() : Value.OTHER, at + 1);
+    }
+
     private Value ofCall(String function, int opening) {
+        if (function.equals("string_agg")) {
+            return valueOf(listFrom(opening + 1).getFirst());
+        }
         if (function.equals("cast")) {
             Read inner = read(opening + 1);
             return tokens.is(inner.next(), "as") ? cast(inner.value(), inner.next() + 1) : Value.OTHER;

@@ -99,7 +99,11 @@ final class TypeQuestionScan {
     }
 
     private List<NumberPlaces> results() {
-        SelectLists lists = new SelectLists(tokens, column -> meaningOf(column) == Meaning.TYPE, readsApplication);
+        SelectLists lists = new SelectLists(
+                tokens,
+                column -> meaningOf(column) == Meaning.TYPE,
+                column -> relations.of(column, _ -> false).equals(Relations.APPLICATIONS),
+                readsApplication);
         return lists.statementStarts().stream()
                 .map(start -> tokens.is(start, "execute")
                         ? prepared.apply(tokens.word(start + 1)).resultOf(0)

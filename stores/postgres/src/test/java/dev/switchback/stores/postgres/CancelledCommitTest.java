@@ -108,6 +108,19 @@ class CancelledCommitTest {
     }
 
     @Test
+    void norDoesItKeepADatabasesValueThatHasBeenTakenBack() throws SQLException {
+        try (Database database = new Database(COMMITS_AT_ONCE);
+                Server server = new Server(database.url());
+                Session session = server.apart()) {
+            assertThat(session.texts("SHOW synchronous_commit")).containsExactly("local");
+
+            database.alter(COMMITS_AT_ONCE.replace("SET synchronous_commit = local", "RESET synchronous_commit"));
+
+            assertThat(session.texts("SHOW synchronous_commit")).containsExactly("on");
+        }
+    }
+
+    @Test
     void anotherAgentDoesNotTellARepeatedDeleteThatTheRecordHasGone() throws Throwable {
         OwnServers.run(() -> {
             try (Rig rig = new Rig(ITEMS, TABLES).adopt();

@@ -17,10 +17,6 @@ import org.postgresql.PGConnection;
  * @param eachTransaction the statement that must begin every transaction
  */
 public record SessionSettings(boolean isPooled, String eachTransaction) {
-    /** Its choice lasts until the next one, and so also holds for a statement that can run in no transaction. */
-    private static final SessionSettings OWN_SESSION =
-            new SessionSettings(false, "SELECT " + durability(false) + ";\n");
-
     /** Nothing may be left in a session that may be a pooler's. */
     private static final SessionSettings UNKNOWN = new SessionSettings(false, "SELECT;\n");
 
@@ -43,9 +39,12 @@ public record SessionSettings(boolean isPooled, String eachTransaction) {
         return settings;
     }
 
-    private static String durability(boolean isLocal) {
-        return new SqlTemplate()
-                .with("isLocal", String.valueOf(isLocal))
+    /** In a session of our own the choice lasts until the next one, and so also holds for a statement that can run in no transaction. */
+    private static String durability(Session session, boolean isLocal) {
+        SqlTemplate template = new SqlTemplate();
+        boolean isFromLogin = session.isTrue(template.render("jdbc/session#has_value_from_login"));
+        return template.with("isLocal", String.valueOf(isLocal))
+                .with("orIsWithdrawn", isFromLogin ? template.render("jdbc/session#or_is_withdrawn") : "")
                 .render("jdbc/session#durability")
                 .strip();
     }
@@ -68,10 +67,11 @@ public record SessionSettings(boolean isPooled, String eachTransaction) {
                         each -> "pg_catalog.set_config(%s, %s, %s)"
                                 .formatted(Sql.literal(each.name()), Sql.literal(each.value()), pooled));
         if (pooled) {
-            return new SessionSettings(true, set + ", " + durability(true) + ";\n");
+            return new SessionSettings(true, set + ", " + durability(session, true) + ";\n");
         }
+        SessionSettings own = new SessionSettings(false, "SELECT " + durability(session, false) + ";\n");
         session.execute(set + "; SET " + OWN_SESSION_MARK + " = on");
         driver.setPrepareThreshold(RUNS_BEFORE_PREPARING);
-        return OWN_SESSION;
+        return own;
     }
 }

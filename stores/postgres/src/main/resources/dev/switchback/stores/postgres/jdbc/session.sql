@@ -8,7 +8,19 @@ CASE WHEN current_setting('client_min_messages') = 'error' THEN set_config('clie
 -- An acknowledged write, and a raised fence, must be on disk, and must wait for standbys as the server's commits do now. A value that a
 -- session has set outranks every later reload. So each transaction begins with this expression, whose null goes back to the present default.
 CASE WHEN pg_catalog.set_config('synchronous_commit', NULL, ${isLocal}) OPERATOR(pg_catalog.=) ANY ('{off,on}')
+       ${orIsWithdrawn}
      THEN pg_catalog.set_config('synchronous_commit', 'on', ${isLocal}) END
+
+-- name: has_value_from_login
+-- A database's or a role's value is fixed at login, and no reload tells that it has been taken back.
+SELECT source IN ('database', 'user', 'database user', 'global') FROM pg_catalog.pg_settings WHERE name = 'synchronous_commit'
+
+-- name: or_is_withdrawn
+OR NOT EXISTS (
+  SELECT FROM pg_catalog.pg_db_role_setting, pg_catalog.pg_options_to_table(setconfig)
+  WHERE setdatabase IN (0, (SELECT oid FROM pg_catalog.pg_database WHERE datname = pg_catalog.current_database()))
+    AND setrole IN (0, (SELECT oid FROM pg_catalog.pg_roles WHERE rolname = session_user))
+    AND option_name = 'synchronous_commit' AND pg_catalog.lower(option_value) = pg_catalog.current_setting('synchronous_commit'))
 
 -- name: settings
 -- Each row overrides a default that a server, a database or a role may have. A setting that this release of the server

@@ -62,7 +62,11 @@ CREATE OR REPLACE FUNCTION ${sql}.await_standbys() RETURNS void LANGUAGE plpgsql
 BEGIN
   IF current_setting('synchronous_commit') IN ('off', 'local') THEN
     IF set_config('synchronous_commit', NULL, true) = 'local' THEN
-      IF (SELECT source IN ('configuration file', 'command line', 'global', 'database') FROM pg_show_all_settings() WHERE name = 'synchronous_commit') THEN
+      -- The session keeps a database's value after that has been taken back.
+      IF (SELECT source IN ('configuration file', 'command line') OR source IN ('global', 'database') AND EXISTS (
+            SELECT FROM pg_db_role_setting WHERE setrole = 0 AND 'synchronous_commit=local' = ANY (setconfig)
+              AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())))
+          FROM pg_show_all_settings() WHERE name = 'synchronous_commit') THEN
         RETURN;
       END IF;
     END IF;
