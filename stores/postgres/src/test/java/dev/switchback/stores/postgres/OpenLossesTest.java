@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.stores.api.Seals;
@@ -59,6 +60,24 @@ class OpenLossesTest {
                     FROM ${code}.slots_of(0)"""));
 
             assertThat(seals.look().transactions()).hasSize(1);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aLoadThatAProcedureCommitsIsInBothStoresOrNeither() throws SQLException {
+        try (MoveRig rig = jobs().start().fill();
+                PortSession port = new PortSession(rig.old.connectOwner(), "main", Fixtures.DATASET)) {
+            port.enter();
+            String before = port.call("before_commits()");
+            port.run("DO $$ BEGIN " + WayBackTest.load("jobs", "tries = 7") + " COMMIT; END $$");
+            Throwable refusal = catchThrowable(() -> port.call("after_commits('" + before + "')"));
+            Rig.require(String.valueOf(refusal).contains("may have one copy"), refusal);
+
+            rig.awaitEntries(0);
+
+            String tries = "SELECT tries FROM jobs";
+            assertThat(rig.next.getFirst().texts(tries)).isEqualTo(rig.old.texts(tries));
         }
     }
 

@@ -155,6 +155,19 @@ class OpenWrongAnswersTest {
         }
     }
 
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aColumnThatOnlyTheNewStoreHadHasItsValuesAfterADetach() throws SQLException {
+        try (MoveRig rig = MoveRig.ofGroup(JOBS).start().fill().cutOver()) {
+            rig.next.getFirst().alter("ALTER TABLE jobs ADD note text");
+            Rig.served(rig.wrapped("UPDATE jobs SET note = 'urgent'"));
+
+            rig.detach().old.alter("ALTER TABLE jobs ADD note text");
+
+            assertThat(rig.old.texts("SELECT note FROM jobs")).containsExactly("urgent");
+        }
+    }
+
     private static Set<?> ages(MoveRig rig, boolean inOld) {
         return Set.copyOf(rig.side(inOld).materializedViews().orElseThrow().ages());
     }
