@@ -44,7 +44,7 @@ class ReplacedServerTest extends PortFixture {
                 promote();
                 router.route(all);
 
-                assertThat(client.read()).containsPattern("E:(08...|40001)");
+                assertThat(client.read()).containsPattern("E:(08007|57P01|40001)");
             }
         }
         assertThat(store.ids()).doesNotContain("2");
