@@ -10,6 +10,8 @@ It ran as our role in a `PUT`, and in a plain `UPDATE` during a retype. And a ro
 **Fix.** Only a refusal: [running that code with fewer rights failed](../owners-code-needs-a-role-of-its-own.md). `adopt` and `plan` refuse a dataset whose owner would gain through our role,
 in the new store too, and print the statements that give it a role of its own (`owners.sql`).
 
+**What failed on the way.** The first advice left `"$user"` on the new role's path. Followed for two owners on a fleet, each role could create the other's schema, and `adopt` refused that.
+
 **Still open.** A dataset that was adopted earlier, and a right or an owner that changes later, of which `doctor` only warns. Rights in another database, and on functions, are not looked at.
 The planted function is not fixed at all.
 

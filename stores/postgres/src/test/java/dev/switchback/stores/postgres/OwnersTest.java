@@ -35,9 +35,12 @@ class OwnersTest {
                 assertThat(refusal.message()).contains("tables of clerk", "has SELECT on salaries");
 
                 rig.database.alterAsSuperuser(refusal.next().replaceFirst(".*?(CREATE ROLE.*); then.*", "$1"));
+                rig.database.alterAsSuperuser("""
+                        CREATE ROLE of_another_owner;
+                        DO $$ BEGIN EXECUTE format('GRANT CREATE ON DATABASE %I TO of_another_owner', current_database()); END $$""");
                 String url = rig.database
                         .url()
-                        .replaceFirst("//.*?@", "//switchback_clerk@")
+                        .replaceFirst("//.*?@", "//clerk_switchback@")
                         .replaceFirst("password=.*", "password=...");
                 StoreSpec own = new StoreSpec("main", List.of(url));
 

@@ -8,6 +8,7 @@ ORDER BY 1
 
 -- name: gains
 -- The parameters are the owners, and the tables to leave out. Code can set any role that ours is a member of.
+-- The new role's path lacks "$user", or the next such role could create that schema.
 WITH owners AS (SELECT oid, rolname, rolcreaterole FROM pg_roles WHERE rolname = ANY (?::text[]) AND NOT pg_has_role(oid, current_user, 'MEMBER')),
 ours AS MATERIALIZED (SELECT oid, rolsuper, rolcreaterole FROM pg_roles WHERE pg_has_role(oid, 'MEMBER')),
 others AS MATERIALIZED (
@@ -18,7 +19,9 @@ others AS MATERIALIZED (
     AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (c.tableoid, c.oid, 'e')))
 SELECT format('the checks, defaults and triggers of the tables of %I would run as %I, which unlike that role %s', rolname, current_user, gain) AS message,
        format('give the dataset a role of its own: CREATE ROLE %1$I LOGIN PASSWORD ''...'' IN ROLE %2$I; GRANT CREATE ON DATABASE %3$I TO %1$I; '
-              'then define a store whose URLs have that role, and name it in the file', 'switchback_' || rolname, rolname, current_database()) AS next
+              'ALTER ROLE %1$I SET search_path = %4$s; then define a store whose URLs have that role, and name it in the file',
+              rolname || '_switchback', rolname, current_database(),
+              coalesce((SELECT string_agg(quote_ident(name), ', ') FROM unnest(current_schemas(false)) name WHERE name <> current_user), 'pg_catalog')) AS next
 FROM owners o, LATERAL (SELECT CASE
   WHEN EXISTS (SELECT FROM ours WHERE rolsuper) THEN 'is a superuser'
   WHEN EXISTS (SELECT FROM ours WHERE rolcreaterole AND NOT pg_has_role(o.oid, ours.oid, 'MEMBER')) AND NOT o.rolcreaterole THEN 'may create roles'
