@@ -22,6 +22,7 @@ The same role locked the port's gate, and `rollback` did not end.
 
 **What failed on the way.** With a stranger's shared locks a cutover still stood still, for two reasons. The agent carried those locks to the new store, as it does an application's, and there they
 were our own role's. And the list of direct writers took the stranger for one. The second gate was at first granted to every role that ours is a member of.
+A tester (a model) then showed that a session which set a later role failed at that gate for good. The gate now goes by the session's present role, and the port enters again on `42501`. A router of 0.7 does not.
 
 **Still open.** The locks of a new store's slots, permits and counters, and those of index builds, deposits, warming, the shelf and the standbys' confirmation, are advisory alone.
 A view for each slot and permit would be over 300 in each new shard, and a seal tries them in a loop where failing must be cheap.

@@ -228,7 +228,9 @@ public final class Transactions {
     private void failedAtGate(Diagnostic error) {
         boolean isGone = error.is(SqlState.INVALID_SCHEMA_NAME)
                 || error.is(SqlState.UNDEFINED_TABLE)
-                || error.is(SqlState.UNDEFINED_OBJECT);
+                || error.is(SqlState.UNDEFINED_OBJECT)
+                // The session has set a role for which the store has another gate.
+                || error.is("42501");
         if (!isGone || !startsOver(tries >= QUICK_TRIES)) {
             host.report(error);
         }

@@ -123,6 +123,10 @@ class StrangersTest {
             assertThatThrownBy(() -> stranger.run("SAVEPOINT s; LOCK " + guarded + " IN ROW EXCLUSIVE MODE"))
                     .hasFieldOrPropertyWithValue("SQLState", "42501");
             stranger.run("ROLLBACK TO s");
+            rig.next.getFirst().alterAsSuperuser("CREATE ROLE later_tenant ROLE application");
+            user.run("SET ROLE later_tenant").enter();
+            user.begin().run("COMMIT").run("RESET ROLE").enter();
+            rig.next.getFirst().alterAsSuperuser("DROP ROLE later_tenant");
             String pid = user.begin().text("SELECT pg_backend_pid()");
             Future<?> rollback = CompletableFuture.runAsync(rig::rollBack, Thread::startVirtualThread);
             rig.awaitWaiting("pid " + pid);
@@ -184,6 +188,42 @@ class StrangersTest {
                     .run("DO 'BEGIN UPDATE notes SET body = 1; COMMIT; END'");
 
             assertThat(port.notes()).hasSize(1);
+        }
+    }
+
+    @Test
+    void soIsOneOfAnotherDatasetThoughTheFunctionsAreMadeAgain() throws SQLException {
+        try (MoveRig rig = new MoveRig(NOTES + "; CREATE TABLE tags (id int PRIMARY KEY)", TABLES)
+                        .refusingDirectSql()
+                        .start()
+                        .fill();
+                Rig _ = new Rig(rig.old, "tags", Json.MAPPER.readTree("{\"tags\": [\"id\"]}")).adopt();
+                PortSession port = new PortSession(rig.old, "main", "tags")) {
+            port.enter();
+            rig.old.alter("ALTER TABLE notes ADD title text");
+            rig.amend();
+
+            port.run("DO 'BEGIN UPDATE notes SET body = 1; COMMIT; END'");
+
+            assertThat(port.notes()).hasSize(1);
+        }
+    }
+
+    @Test
+    void anUpgradeHasSessionsEnterAgainAndSparesTheProceduresThatAreRunning() throws SQLException {
+        String asOfLastRelease =
+                NAMES.template().fill("CREATE FUNCTION ${code}.is_wrapper() RETURNS boolean RETURN false;");
+        try (Rig rig = new Rig(NOTES, TABLES).adopt();
+                PortSession port = new PortSession(rig.database, "main")) {
+            JsonNode gate = port.enter().get("gate");
+            rig.database.alter(asOfLastRelease + "COMMENT ON SCHEMA " + NAMES.code() + " IS NULL");
+            rig.follow();
+            assertThat(port.enter().get("gate")).isNotEqualTo(gate);
+        }
+        try (MoveRig rig = new MoveRig(NOTES, TABLES).start().fill()) {
+            rig.old.alter(asOfLastRelease + "ALTER TABLE notes ADD title text");
+            assertThat(rig.amend().old.texts("SELECT isfinite(" + NAMES.code() + ".unmarked_until())::text"))
+                    .containsExactly("true");
         }
     }
 

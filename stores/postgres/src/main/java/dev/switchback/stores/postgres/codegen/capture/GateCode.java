@@ -35,7 +35,6 @@ public record GateCode(Blueprint blueprint) {
                 .with("eventTriggers", DeferredDrops.eventTriggers())
                 .with("unadmitted", base.render("codegen/capture/unfenced#unadmitted"))
                 .with("isOurs", new TrustCode(names).isOurs())
-                .with("portSecret", Sql.literal(names.code() + ".port_secret"))
                 .with("recorded", names.setting("recorded"))
                 .with("toldOfIndex", names.setting("told_of_index"));
         return String.join(

@@ -77,7 +77,7 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit 
 DECLARE
   _gate text := ${state}.gate_of_session();
 BEGIN
-  PERFORM ${state}.require_shard(shard, store);
+  PERFORM ${state}.require_shard(shard, store), ${code}.mark_as_port();
   -- pg_dump forbids views in its session. This call is a transaction of its own.
   PERFORM set_config(name, '', true) FROM (VALUES ('restrict_nonsystem_relation_kind')) v(name) WHERE current_setting(name, true) <> '';
   IF pg_is_in_recovery() THEN
@@ -256,7 +256,6 @@ BEGIN
   IF NOT EXISTS (SELECT FROM ${code}.readable_fences) THEN
     RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: the server waits for the controllers to admit it';
   END IF;
-  PERFORM ${code}.mark_as_port();
   IF NOT ${isOld} THEN
     _gaps := ${code}.gaps((SELECT min(link) FROM ${move}.links));
     _pass_digest := (SELECT encode(sha256(convert_to(pass, 'UTF8')), 'hex') FROM ${move}.pass);

@@ -8,10 +8,12 @@ BEGIN
   RETURN NOT has_table_privilege('public', to_regclass(_gate || '.gate'), 'INSERT');
 END $switchback$;
 
+-- The port asks again if the session has since set a role that may not lock it.
 CREATE OR REPLACE FUNCTION ${state}.gate_of_session() RETURNS text LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $switchback$
 BEGIN
   RETURN (SELECT gate FROM (${gates}) g
-          ORDER BY has_table_privilege(session_user, to_regclass(gate || '.gate'), 'INSERT') IS NOT TRUE, ${state}.is_guarded(gate) IS NOT TRUE, gate LIMIT 1);
+          ORDER BY has_table_privilege(coalesce(nullif(current_setting('role'), 'none'), session_user), to_regclass(gate || '.gate'), 'INSERT') IS NOT TRUE,
+                   ${state}.is_guarded(gate) IS NOT TRUE, gate LIMIT 1);
 END $switchback$;
 
 -- Who may lock it and should not, or the other way round. A user's session may be set to any role that the user is a member of.

@@ -1,5 +1,5 @@
 -- Who writes by SQL: a session of the port, an agent, or a direct writer, which is any other.
--- Any role can make any setting, so in a move, where it matters, a session's word counts only beside something that no setting gives.
+-- Any role can make any setting, so in a move, where it matters, a session's word counts only beside something more.
 
 -- name: functions
 -- Words that are numbers are left out, since a name with a process id in it would fill the list.
@@ -8,6 +8,16 @@ RETURN session_user || coalesce(
   ' (' || nullif(regexp_replace(current_setting('application_name'), '\m[0-9a-f]*[0-9][0-9a-f]*\M', '*', 'g'), '') || ')', '');
 
 CREATE FUNCTION ${code}.claims_port() RETURNS boolean STABLE RETURN current_setting('switchback.port', true) IS NOT DISTINCT FROM 'on';
+
+-- A session that has entered any dataset bears a mark: a setting whose name fits only its process, so no default and no copied
+-- statement gives it. That a setting is known outlasts a rollback and DISCARD ALL, and making one writes nothing.
+CREATE FUNCTION ${code}.port_mark() RETURNS text STABLE
+RETURN 'switchback.entered_' || encode(sha256(timestamptz_send(pg_postmaster_start_time()) || int4send(pg_backend_pid())), 'hex');
+
+CREATE FUNCTION ${code}.mark_as_port() RETURNS boolean RETURN set_config(${code}.port_mark(), '', true) IS NOT NULL;
+
+-- The sessions that entered under 0.7's functions must do so again, for their mark.
+SELECT ${code}.turn_gate(true) WHERE to_regproc(${oldCodeName} || '.is_wrapper') IS NOT NULL AND to_regproc(${oldCodeName} || '.admit_writer') IS NULL;
 
 CREATE FUNCTION ${code}.is_agent() RETURNS boolean STABLE RETURN current_setting('application_name') = 'switchback' AND ${isOurs};
 
@@ -56,19 +66,18 @@ CREATE FUNCTION ${code}.note_writer() RETURNS boolean RETURN CASE
   ELSE current_setting(${recorded}, true) = ${code}.writer_today() OR ${code}.is_agent() OR ${code}.record_direct_writer() END;
 
 -- name: in_a_move
--- A session that has entered bears a mark: a setting whose name is a secret, and is of no use to another process. That a setting is
--- known outlasts a rollback and DISCARD ALL, and making one writes nothing.
-CREATE SEQUENCE ${code}.port_secret;
-SELECT setval(${portSecret}, 1 + (random() * 2 ^ 52)::bigint);
-CREATE FUNCTION ${code}.port_mark() RETURNS text
-RETURN 'switchback.entered_' || encode(sha256(int8send(pg_sequence_last_value(${portSecret})) || int4send(pg_backend_pid())), 'hex');
+-- A procedure that began under 0.7's functions, or while they were being replaced, may have no mark, and holds no gate.
+DO $switchback$ BEGIN
+  EXECUTE format('CREATE FUNCTION %s.unmarked_until() RETURNS timestamptz IMMUTABLE RETURN %L::timestamptz', ${codeName},
+                 CASE WHEN to_regproc(${oldCodeName} || '.is_wrapper') IS NOT NULL AND to_regproc(${oldCodeName} || '.admit_writer') IS NOT NULL
+                      THEN clock_timestamp() + interval '1 minute' ELSE '-infinity' END);
+END $switchback$;
 
-CREATE FUNCTION ${code}.mark_as_port() RETURNS boolean RETURN set_config(${code}.port_mark(), '', true) IS NOT NULL;
-
--- One that has entered another dataset here holds that one's gate.
+-- One that has entered a dataset with 0.7's functions has no mark either, but holds that one's gate.
 CREATE FUNCTION ${code}.may_pass_for_port() RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $switchback$
 BEGIN
-  RETURN CASE WHEN ${isOurs} THEN true WHEN ${code}.holds_gate() THEN ${code}.mark_as_port() ELSE false END;
+  RETURN CASE WHEN ${isOurs} OR statement_timestamp() < ${code}.unmarked_until() THEN true
+              WHEN ${code}.holds_gate() THEN ${code}.mark_as_port() ELSE false END;
 END $switchback$;
 
 CREATE FUNCTION ${code}.is_port() RETURNS boolean
