@@ -24,6 +24,7 @@ A procedure that commits by itself can be judged only afterwards. Its attached r
 
 ## What failed on the way
 - At first a partition of any size was carried. The new store lacks it until its amendment, so each row became a misfit. With 30,000 rows, on a busy machine, the port's reads failed and the amendment had not ended 80 s later.
+- A second tester found three gaps in the first fix, and these are closed. A dropped partitioned index beside a dropped trigger was taken for a partition. A new partition could be truncated before it had our statement triggers. A procedure could detach a partition, change it and attach it again.
 - To post the rows of a load with our triggers off would miss its deletes, which leave nothing to read.
 - To post a detached partition's rows as deletes would, after a restore, empty the very table that the user had set aside as an archive.
 - The server's counts of written rows include a session's last second, and what a savepoint has undone. So they only spare the look at the locks, which decides.
@@ -33,7 +34,7 @@ A job that drops or detaches partitions must do so directly until contract, as i
 A commit that has changed no catalog pays for three counts and one cached answer.
 
 ## What is left
-Whatever is done past the port has one copy until it is carried. A drop of a partitioned index is refused if the same transaction also drops a trigger.
+Whatever is done past the port has one copy until it is carried. So has a `DETACH PARTITION ... CONCURRENTLY` on the port, which runs in no block, and so past both checks. A `TRUNCATE` in the very transaction that creates the partition leaves no trace, and is not refused.
 
 ## Test
 `UntriggeredCommitsTest`, whose cases of loads, attached rows, rewrites and procedures fail without the fix.

@@ -56,6 +56,11 @@ class UntriggeredCommitsTest {
                 expectRefusal(rig, "CREATE TABLE temps () INHERITS (staff); INSERT INTO temps VALUES (7)", "inherits");
             }
             assertThat(rig.verify().faults()).isEmpty();
+
+            // Or it would give the partition our statement triggers.
+            rig.stopAgent();
+            commit(rig, "CREATE TABLE sales_2 PARTITION OF sales DEFAULT; INSERT INTO sales VALUES (100)");
+            expectRefusal(rig, "TRUNCATE sales_2", "was truncated");
         }
     }
 
@@ -67,7 +72,7 @@ class UntriggeredCommitsTest {
             commit(rig, "CREATE TEMP TABLE scratch (id int PRIMARY KEY) ON COMMIT DROP;" + UPDATE);
             commit(rig, "SAVEPOINT s;" + OFF + UPDATE + "DROP TABLE sales_1; ROLLBACK TO s;" + UPDATE);
             commit(rig, "CREATE INDEX notes ON sales (note); DELETE FROM sales");
-            commit(rig, "DROP INDEX notes; INSERT INTO sales VALUES (1, 'after')");
+            commit(rig, "DROP INDEX notes; DROP TRIGGER touch ON staff; INSERT INTO sales VALUES (1, 'after')");
             try (PortSession job = owner(rig)) {
                 job.begin().run("""
                         INSERT INTO staff SELECT generate_series(1000, 1500); CREATE TABLE sales_2 PARTITION OF sales DEFAULT;
@@ -158,7 +163,10 @@ class UntriggeredCommitsTest {
             expectAttachedRowsInTheNewStore(rig);
 
             rig.stopAgent();
-            for (String load : List.of("DROP TABLE sales_1;", OFF + UPDATE + ON)) {
+            for (String load : List.of(
+                    "ALTER TABLE sales DETACH PARTITION sales_2;" + ATTACH + ";",
+                    "DROP TABLE sales_1;",
+                    OFF + UPDATE + ON)) {
                 assertThatThrownBy(() -> call(rig, load)).hasMessageContaining("may have one copy");
             }
         }

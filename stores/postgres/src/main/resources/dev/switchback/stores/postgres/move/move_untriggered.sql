@@ -52,7 +52,9 @@ BEGIN
       WHERE pid = pg_backend_pid() AND mode NOT IN ('AccessShareLock', 'RowShareLock') GROUP BY 1),
     family AS MATERIALIZED (SELECT f.*, as_writer FROM ${code}.moving_family f JOIN held USING (id))
     SELECT id::regclass, relation, cardinality(line) = 1 AS has_the_name, relispartition, ${code}.is_watched(id) AS is_watched,
-           ${code}.is_own_row(written_by) AS is_altered,
+           ${code}.is_own_row(written_by) AS is_altered, line,
+           relispartition AND relfilenode NOT IN (0, id) AND relfilenode NOT IN (SELECT h.id FROM held h WHERE h.id IS NOT NULL)
+             AND NOT EXISTS (SELECT FROM pg_trigger WHERE (tgrelid, tgname) = (id, 'switchback_truncate')) AS may_be_emptied,
            as_writer AND (NOT current_setting('track_counts')::boolean
                           OR EXISTS (SELECT FROM family leaf WHERE f.id = ANY (leaf.line) AND ${code}.has_changed_rows(leaf.id))) AS is_written,
            EXISTS (SELECT FROM pg_inherits WHERE inhrelid = ANY (trim_array(line, 1)) AND ${code}.is_own_row(xmin)) AS has_come,
@@ -74,6 +76,8 @@ BEGIN
                 ELSE _table.is_switched AND (_table.is_written OR _table.is_altered) AND NOT _table.has_come END) THEN
       PERFORM ${code}.refuse_untriggered(format('our triggers on %s have been turned off or on', _table.id),
         'To write without a trigger of your own, disable that one by its name. If ours are off, enable them in a transaction of its own.');
+    ELSIF (CASE WHEN _table.may_be_emptied AND _table.is_altered THEN NOT _table.has_come OR ${code}.was_born_watched(_table.line) END) THEN
+      PERFORM ${code}.refuse_untriggered(format('the new partition %s was truncated before it had our triggers', _table.id), 'Use DELETE.');
     END IF;
   END LOOP;
 END $switchback$;
@@ -86,7 +90,11 @@ BEGIN
       'Delete the rows instead. Or run this directly on the old store, where it has one copy until it is carried, in about a minute.')
     FROM (WITH held AS MATERIALIZED (SELECT * FROM pg_lock_status() WHERE pid = pg_backend_pid() AND mode = 'AccessExclusiveLock')
           SELECT f.relation FROM ${code}.moving_family f JOIN held ON held.relation = id
-          WHERE relkind = 'p' AND EXISTS (SELECT FROM held WHERE classid = 'pg_trigger'::regclass AND objid NOT IN (SELECT oid FROM pg_trigger))) f;
+          WHERE relkind = 'p' AND EXISTS (SELECT FROM held WHERE classid = 'pg_trigger'::regclass AND objid NOT IN (SELECT oid FROM pg_trigger))
+            -- A partitioned index and any trigger leave the same traces. But a table also takes its row type along, or now stands alone.
+            AND EXISTS (SELECT FROM held LEFT JOIN pg_class c ON c.oid = held.relation
+                        WHERE classid = 'pg_type'::regclass AND objid NOT IN (SELECT oid FROM pg_type)
+                           OR c.relkind IN ('r', 'p') AND ${code}.is_own_row(c.xmin) AND c.oid NOT IN (SELECT id FROM ${code}.moving_family))) f;
   END IF;
 END $switchback$;
 
@@ -146,7 +154,8 @@ END $switchback$;
 CREATE FUNCTION ${code}.tables_before_commits() RETURNS jsonb LANGUAGE plpgsql SET jit = off AS $switchback$
 BEGIN
   RETURN (SELECT jsonb_build_object('loads', ${code}.held_loads_now(), 'files', jsonb_object_agg(id, concat_ws(' ', relfilenode, (
-            SELECT array_agg(atttypid ORDER BY attnum) FROM pg_attribute WHERE attrelid = id AND attnum > 0))))
+            SELECT array_agg(atttypid ORDER BY attnum) FROM pg_attribute WHERE attrelid = id AND attnum > 0),
+            ARRAY(SELECT xmin::text FROM pg_inherits WHERE inhrelid = ANY (trim_array(line, 1)) ORDER BY inhrelid))))
           FROM ${code}.moving_family WHERE relkind = 'r');
 END $switchback$;
 
@@ -158,7 +167,8 @@ BEGIN
     RETURN;
   END IF;
   IF _now -> 'loads' NOT IN ('null', _before -> 'loads') OR EXISTS (SELECT FROM ${code}.moving_family WHERE NOT ${code}.is_watched(id))
-     OR EXISTS (SELECT FROM jsonb_each(nullif(_before -> 'files', 'null')) WHERE _now -> 'files' -> key IS NULL) THEN
+     OR EXISTS (SELECT FROM jsonb_each_text(nullif(_before -> 'files', 'null'))
+                WHERE split_part(_now -> 'files' ->> key, ' ', 3) IS DISTINCT FROM split_part(value, ' ', 3)) THEN
     RAISE feature_not_supported USING
       MESSAGE = 'switchback: our triggers were off, or a partition has left, so what the procedure has committed may have one copy';
   END IF;
