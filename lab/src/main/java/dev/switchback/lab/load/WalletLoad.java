@@ -188,9 +188,11 @@ public final class WalletLoad extends Traffic {
         return form == Form.REPEATABLE_READ || form == Form.SERIALIZABLE;
     }
 
-    /** The driver's own 08006 has a cause, and says only that the router was lost. */
+    /** The port's code for a lost store was 08006 until 0.8. The driver's own has a cause, and says only that the router was lost. */
     private static boolean hadNoEffect(SQLException failure) {
         return String.valueOf(failure.getSQLState()).matches("40...|23...|0A000|57P03|SB421")
+                || ("57P01".equals(failure.getSQLState())
+                        && String.valueOf(failure.getMessage()).contains("switchback: "))
                 || ("08006".equals(failure.getSQLState()) && failure.getCause() == null);
     }
 
