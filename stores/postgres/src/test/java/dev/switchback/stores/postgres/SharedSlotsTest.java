@@ -295,11 +295,11 @@ class SharedSlotsTest {
 
         next.texts(NAMES.fill("SELECT setval(${code}.slot(0), 100)"));
         write("UPDATE people SET n = 4 WHERE id = 1");
-        rig.lose("UPDATE people SET n = 2 WHERE id = 2");
+        rig.lose("UPDATE people SET n = 2 WHERE id = 1");
         for (int n = 0; n < 20; n++) {
-            assertHeldUp("UPDATE people SET n = 5 WHERE id = 1");
+            route(Kind.PATCH, "2", "{\"n\": " + n + "}");
         }
-        assertThat(hasOrphan(0)).isTrue();
+        assertThat(hasOrphan(1)).isTrue();
         assertHeldUp("INSERT INTO people VALUES (4)");
     }
 
