@@ -43,7 +43,7 @@ CREATE FUNCTION switchbackix_employees.absent(_parts text[]) RETURNS TABLE(place
 DECLARE
   _half integer := cardinality(_parts) / 1 / 2;
 BEGIN
-  PERFORM pg_advisory_xact_lock_shared(1398227457, 490336133);
+  PERFORM "switchback_employees".share_structure();
   RETURN QUERY
     SELECT (n - 1)::integer, spelled
     FROM (SELECT n, present, ARRAY[k.k1::text] = _parts[(n - 1) * 1 + 1:n * 1] AS spelled
@@ -80,7 +80,7 @@ CREATE FUNCTION switchbackix_employees.batch_of_keys(_layout bigint, _parts text
     SET lock_timeout TO '2s'
     AS $_$
 DECLARE
-  _ignored text := pg_advisory_xact_lock_shared(1398227457, 490336133);
+  _ignored text := "switchback_employees".share_structure();
   _fitting integer;
   _step integer := 1;
   _stream refcursor;
@@ -182,7 +182,7 @@ CREATE FUNCTION switchbackix_employees.batch_of_outbox(_layout bigint, _limit in
     SET lock_timeout TO '2s'
     AS $$
 DECLARE
-  _ignored text := pg_advisory_xact_lock_shared(1398227457, 490336133);
+  _ignored text := "switchback_employees".share_structure();
   _oldest xid8 := "switchbackix_employees".oldest_poster(_layout);
   _entries "switchbackix_employees".outbox[] := ARRAY(SELECT t FROM "switchbackix_employees".outbox t WHERE layout + 0 = _layout AND poster >= _oldest ORDER BY poster LIMIT 2000);
   _parts text[];
@@ -229,7 +229,7 @@ CREATE FUNCTION switchbackix_employees.batch_of_range(_layout bigint, _from text
     SET lock_timeout TO '2s'
     AS $$
 DECLARE
-  _ignored text := pg_advisory_xact_lock_shared(1398227457, 490336133);
+  _ignored text := "switchback_employees".share_structure();
 BEGIN
   RETURN QUERY SELECT * FROM "switchbackix_employees".batch_of_keys(_layout, ARRAY(
     SELECT unnest(ARRAY[k.k1::text]) FROM unnest("switchbackfn_employees".keys_between(("switchbackfn_employees".keys_of(_from))[1], ("switchbackfn_employees".keys_of(_upto))[1], _size)) k), -1);
@@ -269,7 +269,7 @@ CREATE FUNCTION switchbackix_employees.clear(_layout bigint, _parts text[], _epo
     SET lock_timeout TO '2s'
     AS $$
 DECLARE
-  _ignored text := concat(set_config('synchronous_commit', 'off', true), pg_advisory_xact_lock_shared(1398227457, 490336133));
+  _ignored text := concat(set_config('synchronous_commit', 'off', true), "switchback_employees".share_structure());
   _oldest xid8 := "switchbackix_employees".oldest_poster(_layout);
   _entries bigint;
   _landed tid[];
@@ -327,7 +327,7 @@ DECLARE
   _records bigint;
   _bounds json;
 BEGIN
-  PERFORM pg_advisory_xact_lock_shared(1398227457, 490336133);
+  PERFORM "switchback_employees".share_structure();
   PERFORM FROM "switchbackix_employees".layouts WHERE layout = _layout FOR UPDATE;
   IF NOT FOUND OR EXISTS (SELECT FROM "switchbackix_employees".ranges WHERE layout = _layout) THEN
     RETURN;
@@ -366,7 +366,7 @@ CREATE FUNCTION switchbackix_employees.documents_3(_parts text[], _from text[], 
     AS $_$
 #variable_conflict use_column
 DECLARE
-  _ignored text := pg_advisory_xact_lock_shared(1398227457, 490336133);
+  _ignored text := "switchback_employees".share_structure();
   _entries "switchbackix_employees".entry[];
   _half integer;
   _context text;
@@ -489,7 +489,7 @@ CREATE FUNCTION switchbackix_employees.leap(_parts text[], _epoch bigint, _count
     SET lock_timeout TO '200ms'
     AS $$
 BEGIN
-  PERFORM pg_advisory_xact_lock_shared(1398227457, 490336133), pg_advisory_xact_lock_shared(1398227456, 490336133);
+  PERFORM "switchback_employees".share_structure(), "switchback_employees".share_fence();
   IF NOT EXISTS (SELECT FROM unnest("switchbackfn_employees".keys_of(_parts)) k, "switchback_employees".fences WHERE slice = (k.k1 / 1 & 15)::integer AND epoch >= _epoch) THEN
     RETURN false;
   END IF;
@@ -569,7 +569,7 @@ CREATE FUNCTION switchbackix_employees.note_misfits(_layout bigint, _parts text[
     SET lock_timeout TO '2s'
     AS $$
 BEGIN
-  PERFORM pg_advisory_xact_lock_shared(1398227457, 490336133);
+  PERFORM "switchback_employees".share_structure();
   DELETE FROM "switchbackix_employees".misfits t USING unnest("switchbackfn_employees".keys_of(_parts), _epochs, _counters) k(k1, epoch, counter)
   WHERE layout = _layout AND t."k1" = k.k1 AND (t.epoch, t.counter) <= (k.epoch, k.counter);
   INSERT INTO "switchbackix_employees".misfits AS t
@@ -854,7 +854,7 @@ CREATE FUNCTION switchbackix_employees.versions_after(_layout bigint, _from text
     SET lock_timeout TO '2s'
     AS $$
 DECLARE
-  _ignored text := pg_advisory_xact_lock_shared(1398227457, 490336133);
+  _ignored text := "switchback_employees".share_structure();
   _horizon xid := (SELECT horizon FROM "switchbackix_employees".checkpoints WHERE layout = _layout AND _recent);
   _after "switchback_employees".versions;
 BEGIN
@@ -889,7 +889,7 @@ CREATE FUNCTION switchbackix_employees.versions_between(_layout bigint, _from te
     SET lock_timeout TO '2s'
     AS $$
 DECLARE
-  _ignored text := pg_advisory_xact_lock_shared(1398227457, 490336133);
+  _ignored text := "switchback_employees".share_structure();
   _horizon xid := (SELECT verdict_horizon::xid FROM "switchbackix_employees".layouts WHERE layout = _layout);
   _after "switchback_employees".versions;
   _last "switchback_employees".versions;

@@ -17,7 +17,7 @@ CREATE SCHEMA switchback_leave_requests;
 
 CREATE SCHEMA switchbackfn_leave_requests;
 
-COMMENT ON SCHEMA switchbackfn_leave_requests IS '{"format":7,"amendment":0,"rules_owed":false,"values_owed":false,"of_earlier_release":false}';
+COMMENT ON SCHEMA switchbackfn_leave_requests IS '{"format":8,"amendment":0,"rules_owed":false,"values_owed":false,"of_earlier_release":false}';
 
 CREATE SCHEMA switchbackgate_leave_requests_xxxxxxx;
 
@@ -265,9 +265,6 @@ CREATE FUNCTION switchbacksql_leave_requests.meet_standbys() RETURNS boolean
     AS $$
 BEGIN
   PERFORM "switchbacksql_leave_requests".before_commit();
-  IF current_setting('synchronous_commit') NOT IN ('off', 'local') THEN
-    RAISE INFO SQLSTATE 'SB009' USING MESSAGE = 'switchback: the server has synchronous standbys';
-  END IF;
   RETURN true;
 END $$;
 
@@ -281,6 +278,82 @@ END);
 CREATE DOMAIN switchbacksql_leave_requests.latch AS boolean
 	CONSTRAINT latch CHECK (true);
 
+CREATE FUNCTION switchback_leave_requests.gate_of_session() RETURNS text
+    LANGUAGE plpgsql STABLE
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    AS $_$
+BEGIN
+  RETURN (SELECT gate FROM (SELECT quote_ident(nspname) AS gate FROM pg_namespace
+WHERE nspname > 'switchbackgate_leave_requests_' AND nspname < 'switchbackgate_leave_requests_' || 'g' AND substr(nspname, length('switchbackgate_leave_requests_') + 1) ~ '^[0-9a-f]{7}$') g
+          ORDER BY has_table_privilege(coalesce(nullif(current_setting('role'), 'none'), session_user), to_regclass(gate || '.gate'), 'INSERT') IS NOT TRUE,
+                   "switchback_leave_requests".is_guarded(gate) IS NOT TRUE, gate LIMIT 1);
+END $_$;
+
+CREATE FUNCTION switchback_leave_requests.grants_due(_gate text) RETURNS SETOF text
+    LANGUAGE plpgsql STABLE
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    AS $$
+BEGIN
+  RETURN QUERY
+  WITH users AS MATERIALIZED (SELECT oid FROM pg_roles r
+    WHERE CASE WHEN rolcanlogin AND NOT has_schema_privilege(r.oid, '"switchback_leave_requests"'::regnamespace, 'CREATE') THEN "switchback_leave_requests".has_rights(oid) END),
+  wanted AS (SELECT r.oid FROM pg_roles r WHERE NOT rolsuper AND rolname !~ '^pg_'
+               AND CASE WHEN EXISTS (SELECT FROM users u WHERE pg_has_role(u.oid, r.oid, 'MEMBER')) THEN true ELSE NOT rolcanlogin AND "switchback_leave_requests".has_rights(r.oid) END),
+  gate AS (SELECT relowner, relacl FROM pg_class WHERE oid = to_regclass(_gate || '.gate')),
+  given AS (SELECT grantee AS oid FROM gate, aclexplode(relacl))
+  SELECT format(CASE WHEN given.oid IS NULL THEN 'GRANT INSERT ON %s.gate TO %s' ELSE 'REVOKE ALL ON %s.gate FROM %s' END, _gate,
+                CASE oid WHEN 0 THEN 'PUBLIC' ELSE oid::regrole::text END)
+  FROM wanted FULL JOIN given USING (oid), gate WHERE (wanted.oid IS NULL OR given.oid IS NULL) AND oid <> relowner;
+END $$;
+
+CREATE FUNCTION switchback_leave_requests.guard_locks() RETURNS void
+    LANGUAGE plpgsql
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    SET check_function_bodies TO 'off'
+    AS $$
+DECLARE
+  _function oid;
+  _definition text;
+  _call text[];
+BEGIN
+  FOR _function IN
+    SELECT p.oid FROM pg_depend d JOIN pg_proc p ON (p.tableoid, p.oid) = (d.classid, d.objid)
+    WHERE d.refclassid = 'pg_namespace'::regclass AND d.refobjid IN (to_regnamespace('"switchbackfn_leave_requests"'), to_regnamespace('"switchbacksql_leave_requests"'), to_regnamespace('"switchbackmv_leave_requests"'), to_regnamespace('"switchbackix_leave_requests"'))
+      AND strpos(coalesce(pg_get_function_sqlbody(p.oid), prosrc), 'advisory_xact_lock') > 0
+  LOOP
+    _definition := pg_get_functiondef(_function);
+    FOREACH _call SLICE 1 IN ARRAY ARRAY[ARRAY['pg_advisory_xact_lock_shared(1398227456, 1038803020)', '"switchback_leave_requests".share_fence()']::text[], ARRAY['pg_advisory_xact_lock(1398227456, 1038803020)', '"switchback_leave_requests".lock_fence()']::text[], ARRAY['pg_advisory_xact_lock_shared(1398227457, 1038803020)', '"switchback_leave_requests".share_structure()']::text[], ARRAY['pg_advisory_xact_lock(1398227457, 1038803020)', '"switchback_leave_requests".lock_structure()']::text[], ARRAY['pg_advisory_xact_lock_shared(1398227458, 1038803020)', '"switchback_leave_requests".share_hold()']::text[], ARRAY['pg_advisory_xact_lock(1398227458, 1038803020)', '"switchback_leave_requests".lock_hold()']::text[], ARRAY['pg_advisory_xact_lock_shared(1398227460, 1038803020)', '"switchback_leave_requests".share_carrier()']::text[], ARRAY['pg_advisory_xact_lock(1398227460, 1038803020)', '"switchback_leave_requests".lock_carrier()']::text[], ARRAY['pg_advisory_xact_lock_shared(1398227461, 1038803020)', '"switchback_leave_requests".share_unwrapped()']::text[], ARRAY['pg_advisory_xact_lock(1398227461, 1038803020)', '"switchback_leave_requests".lock_unwrapped()']::text[], ARRAY['pg_advisory_xact_lock_shared(1398227488, 1038803020)', '"switchback_leave_requests".share_gate()']::text[], ARRAY['pg_advisory_xact_lock(1398227488, 1038803020)', '"switchback_leave_requests".lock_gate()']::text[], ARRAY['pg_try_advisory_xact_lock_shared(1398227460, 1038803020)', '"switchback_leave_requests".try_share_carrier()']::text[]] LOOP
+      _definition := replace(replace(_definition, 'pg_catalog.' || _call[1], _call[2]), _call[1], _call[2]);
+    END LOOP;
+    IF _definition <> pg_get_functiondef(_function) THEN
+      -- Two sessions that replace one function would fail each other.
+      PERFORM FROM "switchback_leave_requests".state FOR NO KEY UPDATE;
+      EXECUTE _definition;
+    END IF;
+  END LOOP;
+END $$;
+
+CREATE FUNCTION switchback_leave_requests.has_rights(_role oid) RETURNS boolean
+    LANGUAGE plpgsql STABLE
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    SET jit TO 'off'
+    AS $$
+BEGIN
+  RETURN (
+    WITH tables(id) AS (SELECT m.id FROM "switchback_leave_requests".state s, unnest(s.tables) name,
+                          LATERAL (SELECT to_regclass(name) UNION SELECT relid FROM pg_partition_tree(to_regclass(name))) m(id)),
+    users AS MATERIALIZED (
+      SELECT oid FROM pg_roles r WHERE has_schema_privilege(r.oid, '"switchback_leave_requests"'::regnamespace, 'CREATE') OR EXISTS (SELECT FROM tables WHERE (has_any_column_privilege(r.oid, id, 'SELECT, INSERT, UPDATE') OR has_table_privilege(r.oid, id, 'DELETE, TRUNCATE')))),
+    acting AS (SELECT oid FROM pg_roles WHERE pg_has_role(_role, oid, 'MEMBER')),
+    ways AS (SELECT * FROM (SELECT tableoid AS catalog, oid AS id, relnamespace AS schema, relowner AS owner FROM pg_class WHERE relkind IN ('r', 'p', 'v')
+                            UNION ALL SELECT tableoid, oid, pronamespace, proowner FROM pg_proc WHERE prosecdef) o
+             WHERE id >= 16384 AND owner IN (TABLE users) AND schema::regnamespace::text !~ '^"?switchback[a-z]*_'
+               AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (catalog, id, 'e')))
+    SELECT EXISTS (SELECT FROM acting WHERE oid IN (TABLE users)) OR EXISTS (
+      SELECT FROM acting r, ways WHERE has_schema_privilege(r.oid, schema, 'USAGE')
+        AND CASE catalog WHEN 'pg_proc'::regclass THEN has_function_privilege(r.oid, id, 'EXECUTE') ELSE (has_any_column_privilege(r.oid, id, 'SELECT, INSERT, UPDATE') OR has_table_privilege(r.oid, id, 'DELETE, TRUNCATE')) END));
+END $$;
+
 CREATE FUNCTION switchback_leave_requests.if_watched(_fences regclass, _armed_by text) RETURNS regclass
     LANGUAGE plpgsql IMMUTABLE
     AS $$
@@ -291,6 +364,41 @@ END $$;
 CREATE FUNCTION switchback_leave_requests.is_at_home(token text) RETURNS boolean
     LANGUAGE sql STABLE
     AS $$SELECT '"switchback_leave_requests".boot'::pg_catalog.regclass::pg_catalog.oid OPERATOR(pg_catalog.=) xxx::pg_catalog.oid AND token OPERATOR(pg_catalog.<>) '' AND pg_catalog.starts_with(pg_catalog.pg_relation_filepath("switchback_leave_requests".if_watched('"switchback_leave_requests".fences', 'xxx')), 'base/13573/') IS TRUE$$;
+
+CREATE FUNCTION switchback_leave_requests.is_guarded(_gate text) RETURNS boolean
+    LANGUAGE plpgsql STABLE
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    AS $$
+BEGIN
+  RETURN NOT has_table_privilege('public', to_regclass(_gate || '.gate'), 'INSERT');
+END $$;
+
+CREATE FUNCTION switchback_leave_requests.is_held_by(_gate text, _users boolean) RETURNS boolean
+    LANGUAGE plpgsql
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    AS $$
+BEGIN
+  PERFORM pg_stat_clear_snapshot();
+  RETURN EXISTS (
+    SELECT FROM (SELECT DISTINCT usesysid FROM pg_locks l LEFT JOIN pg_stat_activity USING (pid)
+                 WHERE relation = to_regclass(_gate || '.gate') AND l.database = (SELECT oid FROM pg_database WHERE datname = current_database())
+                   AND pid IS DISTINCT FROM pg_backend_pid() OFFSET 0) holder
+    WHERE (usesysid IS NULL OR "switchback_leave_requests".has_rights(usesysid)) = _users);
+END $$;
+
+CREATE FUNCTION switchback_leave_requests.is_left_to_strangers(_gate text) RETURNS boolean
+    LANGUAGE plpgsql
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    AS $_$
+DECLARE
+  _guarded text := (SELECT min(gate) FROM (SELECT * FROM (SELECT quote_ident(nspname) AS gate FROM pg_namespace
+WHERE nspname > 'switchbackgate_leave_requests_' AND nspname < 'switchbackgate_leave_requests_' || 'g' AND substr(nspname, length('switchbackgate_leave_requests_') + 1) ~ '^[0-9a-f]{7}$') g OFFSET 0) g WHERE "switchback_leave_requests".is_guarded(gate));
+BEGIN
+  IF _guarded IS NULL OR "switchback_leave_requests".is_guarded(_gate) THEN
+    RETURN false;
+  END IF;
+  RETURN NOT EXISTS (SELECT FROM "switchback_leave_requests".grants_due(_guarded)) AND NOT "switchback_leave_requests".is_held_by(_gate, true);
+END $_$;
 
 CREATE FUNCTION switchback_leave_requests.is_watched_now(_fences regclass, _armed_by text) RETURNS boolean
     LANGUAGE plpgsql
@@ -319,6 +427,102 @@ BEGIN
   RETURN NULL;
 END $$;
 
+CREATE FUNCTION switchback_leave_requests.lock_carrier() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  LOCK "switchback_leave_requests".carrier_lock IN EXCLUSIVE MODE;
+  IF NOT pg_catalog.pg_try_advisory_xact_lock(1398227460, 1038803020) THEN
+    PERFORM "switchback_leave_requests".outwait_users(1398227460, 1038803020, false, true);
+  END IF;
+END $$;
+
+CREATE FUNCTION switchback_leave_requests.lock_fence() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  LOCK "switchback_leave_requests".fence_lock IN EXCLUSIVE MODE;
+  IF NOT pg_catalog.pg_try_advisory_xact_lock(1398227456, 1038803020) THEN
+    PERFORM "switchback_leave_requests".outwait_users(1398227456, 1038803020, false, true);
+  END IF;
+END $$;
+
+CREATE FUNCTION switchback_leave_requests.lock_gate() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  LOCK "switchback_leave_requests".gate_lock IN EXCLUSIVE MODE;
+  IF NOT pg_catalog.pg_try_advisory_xact_lock(1398227488, 1038803020) THEN
+    PERFORM "switchback_leave_requests".outwait_users(1398227488, 1038803020, false, true);
+  END IF;
+END $$;
+
+CREATE FUNCTION switchback_leave_requests.lock_hold() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  LOCK "switchback_leave_requests".hold_lock IN EXCLUSIVE MODE;
+  IF NOT pg_catalog.pg_try_advisory_xact_lock(1398227458, 1038803020) THEN
+    PERFORM "switchback_leave_requests".outwait_users(1398227458, 1038803020, false, true);
+  END IF;
+END $$;
+
+CREATE FUNCTION switchback_leave_requests.lock_structure() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  LOCK "switchback_leave_requests".structure_lock IN EXCLUSIVE MODE;
+  IF NOT pg_catalog.pg_try_advisory_xact_lock(1398227457, 1038803020) THEN
+    PERFORM "switchback_leave_requests".outwait_users(1398227457, 1038803020, false, true);
+  END IF;
+END $$;
+
+CREATE FUNCTION switchback_leave_requests.lock_unwrapped() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  LOCK "switchback_leave_requests".unwrapped_lock IN EXCLUSIVE MODE;
+  IF NOT pg_catalog.pg_try_advisory_xact_lock(1398227461, 1038803020) THEN
+    PERFORM "switchback_leave_requests".outwait_users(1398227461, 1038803020, false, true);
+  END IF;
+END $$;
+
+CREATE FUNCTION switchback_leave_requests.outwait_users(_class integer, _key integer, _shared boolean, _waits boolean, _is_whole boolean DEFAULT false) RETURNS boolean
+    LANGUAGE plpgsql
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    SET jit TO 'off'
+    AS $$
+DECLARE
+  _until timestamptz := clock_timestamp() + nullif(current_setting('lock_timeout')::interval, '0');
+  _whole bigint := _class::bigint << 32 | _key;
+  _has_user boolean;
+  _has_stranger boolean;
+BEGIN
+  LOOP
+    PERFORM pg_stat_clear_snapshot();
+    SELECT bool_or(counts), bool_or(NOT counts) INTO _has_user, _has_stranger FROM (
+      SELECT CASE WHEN usesysid IS NULL THEN true WHEN has_schema_privilege(usesysid, '"switchback_leave_requests"'::regnamespace, 'CREATE') THEN true
+                  ELSE mode = 'ShareLock' AND "switchback_leave_requests".has_rights(usesysid) END AS counts
+      FROM pg_locks l LEFT JOIN pg_stat_activity USING (pid)
+      WHERE locktype = 'advisory' AND (classid, objid, objsubid) = (_class::oid, _key::oid, CASE WHEN _is_whole THEN 1 ELSE 2 END) AND pid IS DISTINCT FROM pg_backend_pid()
+        AND l.database = (SELECT oid FROM pg_database WHERE datname = current_database()) AND (mode = 'ExclusiveLock' OR NOT _shared)
+      GROUP BY usesysid, mode) others;
+    IF NOT _has_user OR (CASE WHEN _is_whole THEN pg_try_advisory_xact_lock(_whole)
+                              WHEN _shared THEN pg_try_advisory_xact_lock_shared(_class, _key) ELSE pg_try_advisory_xact_lock(_class, _key) END) THEN
+      RETURN true;
+    ELSIF NOT _waits THEN
+      RETURN false;
+    ELSIF NOT _has_stranger THEN
+      PERFORM CASE WHEN _is_whole THEN pg_advisory_xact_lock(_whole)
+                   WHEN _shared THEN pg_advisory_xact_lock_shared(_class, _key) ELSE pg_advisory_xact_lock(_class, _key) END;
+      RETURN true;
+    ELSIF clock_timestamp() > _until THEN
+      RAISE lock_not_available USING MESSAGE = 'canceling statement due to lock timeout';
+    END IF;
+    PERFORM pg_sleep(0.01);
+  END LOOP;
+END $$;
+
 CREATE FUNCTION switchback_leave_requests.require_shard(_number integer, _store text DEFAULT 'leave'::text) RETURNS boolean
     LANGUAGE plpgsql
     AS $$
@@ -328,6 +532,76 @@ BEGIN
       HINT = 'Send each row to the shard that its placement names, and see that this connection leads there.';
   END IF;
   RETURN true;
+END $$;
+
+CREATE FUNCTION switchback_leave_requests.share_carrier() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  LOCK "switchback_leave_requests".carrier_lock IN ROW SHARE MODE;
+  IF NOT pg_catalog.pg_try_advisory_xact_lock_shared(1398227460, 1038803020) THEN
+    PERFORM "switchback_leave_requests".outwait_users(1398227460, 1038803020, true, true);
+  END IF;
+END $$;
+
+CREATE FUNCTION switchback_leave_requests.share_fence() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  LOCK "switchback_leave_requests".fence_lock IN ROW SHARE MODE;
+  IF NOT pg_catalog.pg_try_advisory_xact_lock_shared(1398227456, 1038803020) THEN
+    PERFORM "switchback_leave_requests".outwait_users(1398227456, 1038803020, true, true);
+  END IF;
+END $$;
+
+CREATE FUNCTION switchback_leave_requests.share_gate() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  LOCK "switchback_leave_requests".gate_lock IN ROW SHARE MODE;
+  IF NOT pg_catalog.pg_try_advisory_xact_lock_shared(1398227488, 1038803020) THEN
+    PERFORM "switchback_leave_requests".outwait_users(1398227488, 1038803020, true, true);
+  END IF;
+END $$;
+
+CREATE FUNCTION switchback_leave_requests.share_hold() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  LOCK "switchback_leave_requests".hold_lock IN ROW SHARE MODE;
+  IF NOT pg_catalog.pg_try_advisory_xact_lock_shared(1398227458, 1038803020) THEN
+    PERFORM "switchback_leave_requests".outwait_users(1398227458, 1038803020, true, true);
+  END IF;
+END $$;
+
+CREATE FUNCTION switchback_leave_requests.share_structure() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  LOCK "switchback_leave_requests".structure_lock IN ROW SHARE MODE;
+  IF NOT pg_catalog.pg_try_advisory_xact_lock_shared(1398227457, 1038803020) THEN
+    PERFORM "switchback_leave_requests".outwait_users(1398227457, 1038803020, true, true);
+  END IF;
+END $$;
+
+CREATE FUNCTION switchback_leave_requests.share_unwrapped() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  LOCK "switchback_leave_requests".unwrapped_lock IN ROW SHARE MODE;
+  IF NOT pg_catalog.pg_try_advisory_xact_lock_shared(1398227461, 1038803020) THEN
+    PERFORM "switchback_leave_requests".outwait_users(1398227461, 1038803020, true, true);
+  END IF;
+END $$;
+
+CREATE FUNCTION switchback_leave_requests.try_share_carrier() RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  LOCK "switchback_leave_requests".carrier_lock IN ROW SHARE MODE NOWAIT;
+  RETURN pg_catalog.pg_try_advisory_xact_lock_shared(1398227460, 1038803020) OR "switchback_leave_requests".outwait_users(1398227460, 1038803020, true, false);
+EXCEPTION WHEN lock_not_available THEN
+  RETURN false;
 END $$;
 
 CREATE FUNCTION switchback_leave_requests.zone() RETURNS text
@@ -413,10 +687,13 @@ DECLARE
   _link "switchbackmv_leave_requests".fences;
   _met integer[] := '{}';
   _told text := coalesce(current_setting('switchback.told_1038803020', true), '');
-  _is_own boolean := coalesce(current_setting('switchback.wrapped_1038803020', true), '') <> '';
+  _is_own boolean := coalesce(current_setting('switchback.wrapped_1038803020', true), '') <> '' AND -- A condition: the session has our role's rights. current_user would not do, since in a cascade or a SECURITY DEFINER function it is the owner.
+pg_catalog.has_schema_privilege(
+  CASE WHEN pg_catalog.current_setting('role') OPERATOR(pg_catalog.=) 'none' THEN SESSION_USER ELSE pg_catalog.current_setting('role')::pg_catalog.name END,
+  pg_catalog.to_regnamespace('"switchback_leave_requests"')::pg_catalog.oid, 'CREATE');
 BEGIN
   FOREACH _link IN ARRAY _open LOOP
-    CONTINUE WHEN _link.alone OR _link.link = ANY (_met);
+    CONTINUE WHEN _link.link = ANY (_met) OR _link.alone AND (false OR NOT "switchbackfn_leave_requests".has_mirrored_link());
     _met := _met || _link.link;
     IF NOT false THEN
       IF (CASE WHEN "switchbackfn_leave_requests".is_port() THEN current_setting('switchback.dataset', true) = 'leave_requests'
@@ -433,16 +710,12 @@ BEGIN
             json_build_object('shard', _link.link, 'epochs', array_fill(min(epoch), ARRAY[16])))))
         FROM unnest(_open) WHERE link = _link.link AND NOT alone;
       END IF;
-    ELSIF "switchbackfn_leave_requests".is_agent() OR "switchbackfn_leave_requests".is_wrapper() OR _is_own THEN
+    ELSIF "switchbackfn_leave_requests".is_agent() OR _is_own THEN
       -- Its write of another dataset has come here, and it must wait for await_carried.
       IF NOT _is_own AND _told = '' THEN
         _told := set_config('switchback.told_1038803020', 'on', true);
         PERFORM set_config('switchback.reached', concat_ws(',', nullif(current_setting('switchback.reached', true), ''), (parse_ident('"switchbacksql_leave_requests"'))[1]), true);
-        PERFORM "switchbackfn_leave_requests".warn_of_reach((parse_ident('"switchbackfn_leave_requests"'))[1], pg_current_xact_id()) WHERE "switchbackfn_leave_requests".is_agent();
-      END IF;
-      -- It could not commit after cutover.
-      IF NOT "switchbackfn_leave_requests".is_agent() THEN
-        PERFORM "switchbackfn_leave_requests".list_writer("switchbackfn_leave_requests".writer_name() || ' through the wrapper of an earlier release');
+        PERFORM "switchbackfn_leave_requests".warn_of_reach((parse_ident('"switchbackfn_leave_requests"'))[1], pg_current_xact_id());
       END IF;
     ELSIF true THEN
       RAISE SQLSTATE 'SB421' USING
@@ -773,49 +1046,6 @@ BEGIN
   END IF;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.begin_sql(_placement text) RETURNS text
-    LANGUAGE plpgsql
-    SET search_path TO '$user', 'public', 'pg_temp'
-    SET "TimeZone" TO 'UTC'
-    SET "DateStyle" TO 'ISO, YMD'
-    SET "IntervalStyle" TO 'postgres'
-    SET extra_float_digits TO '1'
-    SET bytea_output TO 'hex'
-    SET work_mem TO '32MB'
-    SET enable_seqscan TO 'off'
-    SET enable_bitmapscan TO 'off'
-    SET jit TO 'off'
-    SET max_parallel_workers_per_gather TO '0'
-    SET plan_cache_mode TO 'force_generic_plan'
-    SET standard_conforming_strings TO 'on'
-    SET array_nulls TO 'on'
-    SET transform_null_equals TO 'off'
-    SET quote_all_identifiers TO 'off'
-    SET xmloption TO 'content'
-    AS $$
-DECLARE
-  _open "switchbackmv_leave_requests".fences[] := "switchbackfn_leave_requests".enter_slices(false, CASE WHEN _placement IS NULL THEN ARRAY(SELECT slice FROM "switchbackmv_leave_requests".fences)
-                                                             ELSE ARRAY(SELECT ((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer FROM (SELECT _placement::bigint AS k1) k) END);
-BEGIN
-  IF (SELECT generation FROM "switchback_leave_requests".state) <> 1 THEN
-    RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: the layouts have just changed', HINT = 'Retry the transaction.';
-  END IF;
-  PERFORM set_config('switchback.wrapped_1038803020', CASE WHEN _placement IS NULL THEN 'all' ELSE (_open[1]).link::text END, true),
-          set_config('switchback.kept', concat_ws(',', 'switchback.wrapped_1038803020', 'switchback.told_1038803020', 'switchback.written_link_1038803020', 'switchback.captured', 'switchback.posts',
-                                        'switchback.wrapper'), true);
-  IF NOT false AND EXISTS (SELECT FROM unnest(_open) WHERE NOT alone) THEN
-    RAISE feature_not_supported USING HINT = 'Upgrade the client, and have its pools lead to a router''s SQL port.',
-      MESSAGE = 'switchback: after a move''s cutover, an earlier release''s DataSource wrapper cannot commit';
-  END IF;
-  RETURN (
-    SELECT json_build_object('layout', (SELECT layout FROM "switchback_leave_requests".state), 'mark', 0, 'parts', json_agg(part), 'undoable', false)
-    FROM (SELECT l.link AS shard, array_agg(coalesce(o.epoch, 0) ORDER BY b.bucket) AS epochs
-          FROM (SELECT DISTINCT link FROM unnest(_open) WHERE NOT alone) l
-          CROSS JOIN generate_series(0, 16 - 1) b(bucket) LEFT JOIN unnest(_open) o USING (link, bucket)
-          GROUP BY l.link) part
-    HAVING count(*) > 0);
-END $$;
-
 CREATE FUNCTION switchbackfn_leave_requests.behind_on(_link integer, _epoch bigint, _parcel switchbackfn_leave_requests.parcel) RETURNS SETOF text[]
     LANGUAGE plpgsql STABLE
     SET search_path TO '$user', 'public', 'pg_temp'
@@ -840,7 +1070,11 @@ CREATE FUNCTION switchbackfn_leave_requests.behind_on(_link integer, _epoch bigi
     AS $$
 BEGIN
   PERFORM "switchbackfn_leave_requests".require_reconciling(_link, _epoch);
-  RETURN QUERY SELECT * FROM "switchbackfn_leave_requests".lacking_among(_link, _parcel.keys, _parcel.epochs, _parcel.counters);
+  RETURN QUERY
+    SELECT "switchbackfn_leave_requests".parts_of(ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key)
+    FROM unnest(_parcel.keys::"switchbackfn_leave_requests".key[], _parcel.epochs::bigint[], _parcel.counters::bigint[]) k(k1, k2, epoch, counter)
+    WHERE NOT EXISTS (SELECT FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 AND (t.epoch, t.counter) >= (k.epoch, k.counter) OFFSET 0)
+      AND NOT "switchbackfn_leave_requests".is_spent(ROW(k."k1", k."k2"), k.epoch, k.counter) AND (0 * 1 + 0 / 1)::integer = _link;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.beside_deposit(_link integer, _oldest xid8, _limit integer, OUT _large bigint[], OUT _keys switchbackfn_leave_requests.key[]) RETURNS record
@@ -904,24 +1138,6 @@ BEGIN
   RETURN QUERY SELECT s.name, coalesce(r.start, s.start), s.most, s.n
   FROM unnest(ARRAY['public.leave_requests_id_seq']::text[], ARRAY[1000000001]::bigint[], ARRAY[9223372036854775807]::bigint[]) WITH ORDINALITY s(name, start, most, n)
     LEFT JOIN "switchbackmv_leave_requests".raised_blocks r ON r.name = s.name;
-END $$;
-
-CREATE FUNCTION switchbackfn_leave_requests.bound_last_range(_link integer, _bounds json) RETURNS void
-    LANGUAGE plpgsql
-    AS $$
-DECLARE
-  _last text[] := nullif(ARRAY(SELECT json_array_elements_text(_bounds -> -1)), '{}');
-  _open "switchbackmv_leave_requests".ranges;
-BEGIN
-  SELECT * INTO _open FROM "switchbackmv_leave_requests".ranges WHERE link = _link AND upto IS NULL AND NOT copied AND copied_to IS NULL FOR UPDATE;
-  IF NOT FOUND THEN
-    RETURN;
-  ELSIF _last IS NOT NULL AND (_open.after IS NULL OR "switchbackfn_leave_requests".key_of(_last) > "switchbackfn_leave_requests".key_of(_open.after)) THEN
-    UPDATE "switchbackmv_leave_requests".ranges SET upto = _last WHERE link = _link AND id = _open.id;
-    INSERT INTO "switchbackmv_leave_requests".ranges (link, id, after, copied) VALUES (_link, _open.id + 1, _last, true);
-  ELSE
-    UPDATE "switchbackmv_leave_requests".ranges SET copied = true WHERE link = _link AND id = _open.id;
-  END IF;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.break_journal(_link integer) RETURNS void
@@ -990,11 +1206,7 @@ DECLARE
   _ignored text;
 BEGIN
   IF _being_put IS NOT NULL THEN
-    -- No setting could list the records of move_parts.sql. They are those whose versions this transaction has written.
-    IF (CASE _being_put WHEN 'versioned' THEN EXISTS (
-          SELECT FROM unnest(_keys) k
-          WHERE (SELECT "switchbackfn_leave_requests".is_own_row(xmin) FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2) IS NOT TRUE)
-        ELSE EXISTS (SELECT unnest(_keys) EXCEPT SELECT unnest(nullif(_being_put, 'versioned')::"switchbackfn_leave_requests".key[])) END) THEN
+    IF EXISTS (SELECT unnest(_keys) EXCEPT SELECT unnest(_being_put::"switchbackfn_leave_requests".key[])) THEN
       -- store_mending catches the keys, which must reach no log.
       RAISE restrict_violation USING MESSAGE = 'a foreign key''s action or a trigger would change another record, in one store only',
         DATATYPE = CASE WHEN current_setting('switchback.parking_1038803020', true) = 'on' THEN _keys::text ELSE '' END;
@@ -1015,11 +1227,6 @@ BEGIN
     _ignored := "switchbackfn_leave_requests".require_unicode(_keys);
   END IF;
   _ignored := concat("switchbackfn_leave_requests".admit_writer(_open));
-  IF _wrapped NOT IN ('', 'all') THEN
-    IF EXISTS (SELECT FROM unnest(_open) WHERE link::text <> _wrapped AND NOT alone) THEN
-      RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: the transaction began for a placement value of another shard';
-    END IF;
-  END IF;
   IF false AND _wrapped <> '' AND "switchbackfn_leave_requests".is_agent() THEN
     -- A routed write's trigger or key has come here, so it is not enough that the records which it names have landed.
     IF current_setting('switchback.captured', true) IS DISTINCT FROM 'on' THEN
@@ -1054,9 +1261,31 @@ CREATE FUNCTION switchbackfn_leave_requests.capture_mark(_table oid) RETURNS tex
     LANGUAGE sql STABLE
     AS $$
   SELECT string_agg(concat_ws(' ', oid, xmin, tgenabled), ',' ORDER BY oid) FROM pg_trigger WHERE tgrelid = _table AND tgname LIKE '%switchback\_%'
-    -- A landing makes that one, and drops it again before it commits.
-    AND tgname <> 'switchback_lent'
+    -- A landing makes the first, and drops it again before it commits. The second comes as a migration is removed.
+    AND tgname NOT IN ('switchback_lent', 'switchback_late_values')
 $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.carry_untriggered_since(_before jsonb) RETURNS void
+    LANGUAGE plpgsql
+    SET jit TO 'off'
+    AS $$
+DECLARE
+  _now jsonb := "switchbackfn_leave_requests".tables_before_commits();
+BEGIN
+  IF _before IS NULL OR NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".fences WHERE authority AND NOT alone) THEN
+    RETURN;
+  END IF;
+  IF _now -> 'loads' NOT IN ('null', _before -> 'loads') OR EXISTS (SELECT FROM "switchbackfn_leave_requests".moving_family WHERE NOT "switchbackfn_leave_requests".is_watched(id))
+     OR EXISTS (SELECT FROM jsonb_each_text(nullif(_before -> 'files', 'null'))
+                WHERE split_part(_now -> 'files' ->> key, ' ', 3) IS DISTINCT FROM split_part(value, ' ', 3)) THEN
+    RAISE feature_not_supported USING
+      MESSAGE = 'switchback: our triggers were off, or a partition has left, so what the procedure has committed may have one copy';
+  END IF;
+  PERFORM "switchbackfn_leave_requests".post_rows_of(id, relation, was IS NULL)
+  FROM "switchbackfn_leave_requests".moving_family, LATERAL (SELECT _before -> 'files' ->> id::text, _now -> 'files' ->> id::text) f(was, now)
+  WHERE relkind = 'r' AND (relispartition OR cardinality(line) = 1)
+    AND (was IS NULL AND NOT "switchbackfn_leave_requests".was_born_watched(line) OR split_part(was, ' ', 1) <> split_part(now, ' ', 1) AND split_part(was, ' ', 2) <> split_part(now, ' ', 2));
+END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.catalog_mark(_objects oid[], _words name[]) RETURNS text
     LANGUAGE plpgsql STABLE
@@ -1195,6 +1424,10 @@ UNION ALL (SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests"."wa
 UNION ALL (SELECT t."employee_id", t."id" FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL ORDER BY t."employee_id", t."id" OFFSET _skip LIMIT 1)) t);
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.claims_port() RETURNS boolean
+    LANGUAGE sql STABLE
+    RETURN (NOT (current_setting('switchback.port'::text, true) IS DISTINCT FROM 'on'::text));
+
 CREATE FUNCTION switchbackfn_leave_requests.clear(_link integer, _stamps text, _keys text, _epochs text, _counters text) RETURNS boolean
     LANGUAGE plpgsql
     SET search_path TO '$user', 'public', 'pg_temp'
@@ -1225,7 +1458,7 @@ CREATE FUNCTION switchbackfn_leave_requests.clear_entries(_link integer, _keys s
     LANGUAGE plpgsql
     AS $$
 DECLARE
-  _ignored text := set_config('synchronous_commit', 'off', true) || pg_advisory_xact_lock_shared(1398227457, 1038803020)::text;
+  _ignored text := set_config('synchronous_commit', 'off', true) || "switchback_leave_requests".share_structure()::text;
 BEGIN
   DELETE FROM "switchbackmv_leave_requests".outbox WHERE ctid = ANY (ARRAY(
     SELECT e.ctid FROM unnest(_keys, _epochs, _counters) k(k1, k2, epoch, counter),
@@ -1325,6 +1558,7 @@ BEGIN
     UPDATE "switchbackfn_leave_requests".valid_fences SET epoch = _epochs[slice + 1], authority = false
     WHERE epoch < _epochs[slice + 1] AND NOT alone RETURNING link)
   SELECT array_agg(DISTINCT link) INTO _links FROM closed;
+  PERFORM nextval('"switchbackmv_leave_requests"' || '.closings') WHERE _was_open AND _links IS NOT NULL;
   IF _links IS NOT NULL AND false THEN
     PERFORM "switchbackfn_leave_requests".note_blocks_opened(link) FROM unnest(_links) link;
     UPDATE "switchbackmv_leave_requests".refreshes SET unsure = true;
@@ -1355,7 +1589,7 @@ CREATE FUNCTION switchbackfn_leave_requests.collect_tombstones(_link integer, _f
     AS $$
 #variable_conflict use_column
 DECLARE
-  _ignored text := pg_advisory_xact_lock_shared(1398227457, 1038803020)::text || set_config('synchronous_commit', 'off', true);
+  _ignored text := "switchback_leave_requests".share_structure()::text || set_config('synchronous_commit', 'off', true);
   _after "switchbackfn_leave_requests".key := "switchbackfn_leave_requests".key_of(_from);
   _skip bigint := _size;
   _upto "switchbackfn_leave_requests".key;
@@ -1493,7 +1727,7 @@ CREATE FUNCTION switchbackfn_leave_requests.copy_in(_link integer, _range intege
 DECLARE
   _after "switchbackfn_leave_requests".key := "switchbackfn_leave_requests".key_of(_from);
   _upto "switchbackfn_leave_requests".key := "switchbackfn_leave_requests".key_of(_ends);
-  _ignored text := pg_advisory_xact_lock_shared(1398227457, 1038803020)::text || "switchbackfn_leave_requests".require_same_amendment(_parcel.stamps::bigint[])::text;
+  _ignored text := "switchback_leave_requests".share_structure()::text || "switchbackfn_leave_requests".require_same_amendment(_parcel.stamps::bigint[])::text;
   _written text[] := CASE WHEN _columns IS NULL THEN string_to_array(_parcel.records COLLATE "C", ')"(') END;
   _records "switchbackfn_leave_requests".record[];
   _unread text[];
@@ -1529,10 +1763,9 @@ BEGIN
                       SELECT ROW(r.*)::"switchbackfn_leave_requests".record FROM unnest(_records) r WHERE (r."employee_id", r."id") NOT IN (TABLE held));
   END IF;
   _expected := cardinality(_held) + cardinality(_versions);
-  PERFORM "switchbackfn_leave_requests".drop_preloaded(_link, _range, _after, _upto, _held, _passed);
 
   -- A hold point: whoever has this lock stops the copy between its read and its write.
-  PERFORM set_config('lock_timeout', '1min', true), pg_advisory_xact_lock_shared(1398227458, 1038803020), set_config('lock_timeout', '10ms', true);
+  PERFORM set_config('lock_timeout', '1min', true), "switchback_leave_requests".share_hold(), set_config('lock_timeout', '10ms', true);
   BEGIN
     INSERT INTO "switchback_leave_requests".versions SELECT (key).*, epoch, counter, 0 FROM unnest(_versions);
     PERFORM set_config('switchback.storing', '0', true);
@@ -1603,7 +1836,7 @@ CREATE FUNCTION switchbackfn_leave_requests.copy_out(_link integer, _from text[]
     AS $$
 #variable_conflict use_column
 DECLARE
-  _ignored text := pg_advisory_xact_lock_shared(1398227457, 1038803020);
+  _ignored text := "switchback_leave_requests".share_structure();
   _after "switchbackfn_leave_requests".key := "switchbackfn_leave_requests".key_of(_from);
   _upto "switchbackfn_leave_requests".key;
 BEGIN
@@ -1620,6 +1853,23 @@ BEGIN
 UNION ALL (SELECT ROW(t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision")::"switchbackfn_leave_requests".record FROM (SELECT * FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (old)" WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."employee_id", t."id") > (_after."k1", _after."k2") AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link)
 UNION ALL (SELECT ROW(t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision")::"switchbackfn_leave_requests".record FROM (SELECT * FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (old)" WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."employee_id", t."id") <= (_upto."k1", _upto."k2") AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link)
 UNION ALL (SELECT ROW(t."employee_id", t."id", t."first_day", t."days", t."reason", t."status", t."note", t."revision")::"switchbackfn_leave_requests".record FROM (SELECT * FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (old)" WHERE "switchbackfn_leave_requests".sees_all_rows(ARRAY['public.leave_requests']::text[])) t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL AND (t."employee_id", t."id") IS NOT NULL AND (0 * 1 + 0 / 1)::integer = _link)) t(r);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.could_trade_now() RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RETURN EXISTS (
+    SELECT FROM (VALUES (to_regclass('public.leave_requests'), ARRAY['employee_id', 'id']::text[])) own(id, key) JOIN pg_index ON indrelid = own.id
+    WHERE own.id <> ALL (ARRAY['public.leave_requests']::text[]::regclass[])
+      AND (indisexclusion OR indisunique AND ("switchbackfn_leave_requests".column_names(indrelid, (indkey::smallint[])[:indnkeyatts - 1]) @> own.key) IS NOT TRUE));
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.could_trade_when_planned() RETURNS boolean
+    LANGUAGE plpgsql IMMUTABLE
+    AS $$
+BEGIN
+  RETURN "switchbackfn_leave_requests".could_trade_now();
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.count_tombstones(_link integer, _from text[], _size integer, OUT tombstones bigint, OUT records bigint, OUT ends text[]) RETURNS record
@@ -1646,7 +1896,7 @@ CREATE FUNCTION switchbackfn_leave_requests.count_tombstones(_link integer, _fro
     AS $$
 #variable_conflict use_column
 DECLARE
-  _ignored text := pg_advisory_xact_lock_shared(1398227457, 1038803020);
+  _ignored text := "switchback_leave_requests".share_structure();
   _after "switchbackfn_leave_requests".key := "switchbackfn_leave_requests".key_of(_from);
   _skip bigint := _size;
   _upto "switchbackfn_leave_requests".key;
@@ -1872,7 +2122,7 @@ CREATE FUNCTION switchbackfn_leave_requests.digest(_link integer, _from text[], 
     AS $$
 #variable_conflict use_column
 DECLARE
-  _ignored text := pg_advisory_xact_lock_shared(1398227457, 1038803020);
+  _ignored text := "switchback_leave_requests".share_structure();
   _after "switchbackfn_leave_requests".key := "switchbackfn_leave_requests".key_of(_from);
   _upto "switchbackfn_leave_requests".key;
   _records "switchbackfn_leave_requests".record[];
@@ -1921,10 +2171,7 @@ CREATE FUNCTION switchbackfn_leave_requests.divide(_link integer, _epoch bigint,
     AS $$
 BEGIN
   PERFORM FROM "switchbackmv_leave_requests".links WHERE link = _link AND readmit = _epoch FOR NO KEY UPDATE;
-  IF NOT FOUND THEN
-    RETURN;
-  ELSIF EXISTS (SELECT FROM "switchbackmv_leave_requests".ranges WHERE link = _link) THEN
-    PERFORM "switchbackfn_leave_requests".bound_last_range(_link, _bounds);
+  IF NOT FOUND OR EXISTS (SELECT FROM "switchbackmv_leave_requests".ranges WHERE link = _link) THEN
     RETURN;
   END IF;
   -- Whatever lies past the last bound was written since mirroring began, so that range needs no copy.
@@ -1933,35 +2180,6 @@ BEGIN
   FROM (SELECT n, nullif(ARRAY(SELECT json_array_elements_text(_bounds -> n - 1)), '{}') AS bound
         FROM generate_series(1, json_array_length(_bounds) + 1) n) b;
   UPDATE "switchbackmv_leave_requests".links SET total_records = _records WHERE link = _link;
-END $$;
-
-CREATE FUNCTION switchbackfn_leave_requests.divide_to_preload(_link integer, _readmit bigint, _records bigint, _bounds json) RETURNS void
-    LANGUAGE plpgsql
-    SET search_path TO '$user', 'public', 'pg_temp'
-    SET "TimeZone" TO 'UTC'
-    SET "DateStyle" TO 'ISO, YMD'
-    SET "IntervalStyle" TO 'postgres'
-    SET extra_float_digits TO '1'
-    SET bytea_output TO 'hex'
-    SET work_mem TO '32MB'
-    SET enable_seqscan TO 'off'
-    SET enable_bitmapscan TO 'off'
-    SET jit TO 'off'
-    SET max_parallel_workers_per_gather TO '0'
-    SET plan_cache_mode TO 'force_generic_plan'
-    SET standard_conforming_strings TO 'on'
-    SET array_nulls TO 'on'
-    SET transform_null_equals TO 'off'
-    SET quote_all_identifiers TO 'off'
-    SET xmloption TO 'content'
-    SET lc_monetary TO 'C'
-    AS $$
-BEGIN
-  PERFORM FROM "switchbackmv_leave_requests".links WHERE link = _link AND readmit = _readmit AND reconciling FOR NO KEY UPDATE;
-  IF FOUND AND NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".ranges WHERE link = _link) THEN
-    PERFORM "switchbackfn_leave_requests".divide(_link, _readmit, _records, _bounds);
-    UPDATE "switchbackmv_leave_requests".ranges SET copied = false, loaded = upto IS NULL WHERE link = _link;
-  END IF;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.doubt_refreshes(_epoch bigint) RETURNS void
@@ -2066,26 +2284,6 @@ BEGIN
   RETURN true;
 EXCEPTION WHEN lock_not_available OR object_in_use THEN
   RETURN false;
-END $$;
-
-CREATE FUNCTION switchbackfn_leave_requests.drop_preloaded(_link integer, _range integer, _after switchbackfn_leave_requests.key, _upto switchbackfn_leave_requests.key, _held switchbackfn_leave_requests.item[], _passed integer) RETURNS void
-    LANGUAGE plpgsql
-    AS $$
-#variable_conflict use_column
-BEGIN
-  -- The preload has counted these records already.
-  UPDATE "switchbackmv_leave_requests".ranges SET loaded_under = NULL, copied_records = copied_records - _passed
-  WHERE link = _link AND id = _range AND loaded_to IS NOT NULL AND (_after.k1 IS NULL OR _after < "switchbackfn_leave_requests".key_of(loaded_to));
-  IF FOUND THEN
-    PERFORM "switchbackfn_leave_requests".vacate(ARRAY(
-      SELECT ROW(k.*)::"switchbackfn_leave_requests".key FROM unnest("switchbackfn_leave_requests".keys_between(_after, _upto, NULL)) k WHERE (0 * 1 + 0 / 1)::integer = _link
-      EXCEPT SELECT key FROM unnest(_held)));
-    DELETE FROM "switchbackmv_leave_requests".preloaded WHERE ctid = ANY (ARRAY(-- One branch for each mix of finite and infinite bounds, because an OR would keep the index from being used.
-(SELECT t.ctid FROM "switchbackmv_leave_requests".preloaded t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."k1", t."k2") > (_after."k1", _after."k2") AND (t."k1", t."k2") <= (_upto."k1", _upto."k2")  AND link = _link)
-UNION ALL (SELECT t.ctid FROM "switchbackmv_leave_requests".preloaded t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."k1", t."k2") > (_after."k1", _after."k2")  AND link = _link)
-UNION ALL (SELECT t.ctid FROM "switchbackmv_leave_requests".preloaded t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."k1", t."k2") <= (_upto."k1", _upto."k2")  AND link = _link)
-UNION ALL (SELECT t.ctid FROM "switchbackmv_leave_requests".preloaded t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL  AND link = _link)));
-  END IF;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.each_shown() RETURNS text
@@ -2246,7 +2444,7 @@ CREATE FUNCTION switchbackfn_leave_requests.enter_as_mirror(_link integer, _stam
     LANGUAGE plpgsql
     AS $$
 DECLARE
-  _ignored text := concat(pg_advisory_xact_lock_shared(1398227457, 1038803020), pg_advisory_xact_lock_shared(1398227460, 1038803020),
+  _ignored text := concat("switchback_leave_requests".share_structure(), "switchback_leave_requests".share_carrier(),
                           set_config('switchback.landing_1038803020', 'on', true));
 BEGIN
   IF (SELECT count(*) FILTER (WHERE _stamps[bucket + 1] IS NULL
@@ -2261,7 +2459,7 @@ CREATE FUNCTION switchbackfn_leave_requests.enter_slices(_writing boolean, _slic
     LANGUAGE plpgsql
     AS $$
 DECLARE
-  _ignored text := pg_advisory_xact_lock_shared(1398227456, 1038803020);
+  _ignored text := "switchback_leave_requests".share_fence();
   _open "switchbackmv_leave_requests".fences[];
 BEGIN
   IF _writing AND current_setting('transaction_isolation') NOT LIKE 'read%committed' THEN
@@ -2525,29 +2723,6 @@ EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_v
   RETURN CASE WHEN _bytes < 0 THEN _n END;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.follow_standbys() RETURNS void
-    LANGUAGE plpgsql
-    SET lock_timeout TO '200ms'
-    AS $_$
-DECLARE
-  _gate text;
-  _name text;
-BEGIN
-  PERFORM set_config('synchronous_commit', 'local', true), pg_advisory_xact_lock(1398227488, 1038803020);
-  FOR _gate IN SELECT quote_ident(nspname) AS gate FROM pg_namespace
-WHERE nspname > 'switchbackgate_leave_requests_' AND nspname < 'switchbackgate_leave_requests_' || 'g' AND substr(nspname, length('switchbackgate_leave_requests_') + 1) ~ '^[0-9a-f]{7}$' LOOP
-    _name := regexp_replace(_gate, '.([0-9a-f]{6}"?)$', CASE current_setting('synchronous_standby_names') WHEN '' THEN '0' ELSE '8' END || '\1');
-    CONTINUE WHEN _name = _gate;
-    EXECUTE format('ALTER SCHEMA %s RENAME TO %s', _gate, _name);
-  END LOOP;
-EXCEPTION WHEN OTHERS THEN
-  IF SQLSTATE <> '55P03' AND -- Null if there is none. It changes with any of them.
-(SELECT string_agg(concat_ws(' ', e.oid, e.xmin, p.xmin), ',' ORDER BY e.oid) FROM pg_event_trigger e JOIN pg_proc p ON p.oid = e.evtfoid
- WHERE e.evtenabled IN ('O', 'A') AND e.evtevent <> 'login') IS NULL THEN
-    RAISE;
-  END IF;
-END $_$;
-
 CREATE FUNCTION switchbackfn_leave_requests.forget_added(_keys switchbackfn_leave_requests.key[]) RETURNS void
     LANGUAGE plpgsql
     AS $$
@@ -2602,7 +2777,7 @@ BEGIN
   DELETE FROM "switchback_leave_requests".unfenced WHERE parts IN (SELECT "switchbackfn_leave_requests".list_unfenced(_link, NULL));
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.free_this_copy() RETURNS void
+CREATE FUNCTION switchbackfn_leave_requests.free_this_copy(even_if_torn boolean DEFAULT false) RETURNS void
     LANGUAGE plpgsql
     SET client_min_messages TO 'warning'
     AS $_$
@@ -2613,12 +2788,78 @@ BEGIN
     RAISE object_not_in_prerequisite_state USING MESSAGE = 'switchback: this database takes part in a move',
       HINT = 'To end the move, run switchback rollback --all.';
   END IF;
-  -- The sequences of a store that does not serve rest far ahead.
-  IF true AND NOT "switchbackfn_leave_requests".draws() THEN
-    PERFORM "switchbackfn_leave_requests".draw_from_note('{}');
+  IF NOT even_if_torn AND -- A readmit or a catch-up sends records in pages, whatever their transactions. It sends the old store some only after a restart.
+EXISTS (SELECT FROM "switchbackmv_leave_requests".links l, "switchbackmv_leave_requests".move
+        WHERE reconciling AND (doubt OR NOT is_old) AND EXISTS (SELECT FROM "switchbackmv_leave_requests".fences WHERE link = l.link AND NOT alone)) THEN
+    RAISE object_not_in_prerequisite_state USING
+      MESSAGE = 'switchback: this copy is from the middle of a readmit or a catch-up, so it may hold a part of a transaction',
+      HINT = 'Use another dump, or call free_this_copy(even_if_torn => true).';
   END IF;
-  FOREACH _statement IN ARRAY
-    (SELECT CASE WHEN is_old THEN structures::json ->> 'unguard_old' ELSE format('SELECT %s.give_last_rules()', '"switchbackfn_leave_requests"') END FROM "switchbackmv_leave_requests".move)
+  FOREACH _statement IN ARRAY ARRAY['-- What a handoff, a readmit or a detach would have had it take. A link that serves alone has been through one of those.
+DO $take_over$ BEGIN
+  IF NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".fences WHERE NOT alone) THEN
+    RETURN;
+  END IF;
+  -- Another agent may have opened the store meanwhile, and its sequences must not then be set again.
+  IF to_regproc(''"switchback_leave_requests".share_structure'') IS NULL THEN PERFORM "switchback_leave_requests".share_structure(); ELSE PERFORM "switchback_leave_requests".share_structure(); END IF;
+  IF to_regproc(''"switchback_leave_requests".lock_carrier'') IS NULL THEN PERFORM "switchback_leave_requests".lock_carrier(); ELSE PERFORM "switchback_leave_requests".lock_carrier(); END IF;
+  IF to_regproc(''"switchbackfn_leave_requests"'' || ''.store_before_amending'') IS NOT NULL THEN
+    WHILE "switchbackfn_leave_requests".store_before_amending() LOOP
+    END LOOP;
+  END IF;
+  IF to_regproc(''"switchbackfn_leave_requests"'' || ''.put_due_added'') IS NOT NULL THEN
+    PERFORM "switchbackfn_leave_requests".put_due_added();
+  END IF;
+  IF to_regproc(''"switchbackfn_leave_requests"'' || ''.begin_drawing'') IS NOT NULL THEN
+    PERFORM "switchbackfn_leave_requests".begin_drawing(link) FROM (SELECT DISTINCT link FROM "switchbackmv_leave_requests".fences WHERE NOT alone) links;
+  END IF;
+END $take_over$;', '-- The values of columns that only the other store had. That store alone could tell whether a column of the same name here is
+-- theirs, so they are not put into it. Those from before an amendment that has carried all of its values are spent.
+DO $keep_added$
+DECLARE
+  _since integer := 0;
+BEGIN
+  IF to_regclass(''"switchbackmv_leave_requests"'' || ''.added'') IS NULL THEN
+    RETURN;
+  END IF;
+  IF to_regclass(''"switchbackfn_leave_requests"'' || ''.paid'') IS NOT NULL THEN
+    _since := CASE WHEN NOT EXISTS (SELECT link FROM "switchbackmv_leave_requests".links EXCEPT TABLE "switchbackfn_leave_requests".paid) THEN "switchbackfn_leave_requests".amendment() ELSE 0 END;
+  END IF;
+  IF EXISTS (-- Those that are due are in repairs already.
+SELECT r ->> ''relation'', ''amend had yet to carry its added columns'', (r -> ''identity'') || (r -> ''values'')
+FROM "switchbackmv_leave_requests".added, jsonb_array_elements(rows) r
+WHERE amendment >= _since AND r -> ''due'' IS NULL AND jsonb_strip_nulls(r -> ''values'') <> ''{}'') THEN
+DECLARE
+  _reader regrole;
+BEGIN
+  IF to_regclass(''"switchbackkept_leave_requests"'' || ''.rows'') IS NULL THEN
+    CREATE SCHEMA IF NOT EXISTS "switchbackkept_leave_requests";
+    CREATE TABLE "switchbackkept_leave_requests".rows (
+      id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
+      at timestamptz NOT NULL DEFAULT now(),
+      source text NOT NULL,
+      reason text NOT NULL,
+      fields jsonb NOT NULL);
+    -- It is for the eyes that may read repairs, and for no others, whatever the default privileges say.
+    FOR _reader IN SELECT DISTINCT grantee FROM pg_namespace, aclexplode(nspacl) WHERE oid = to_regnamespace(''"switchbackkept_leave_requests"'') AND grantee <> nspowner LOOP
+      EXECUTE format(''REVOKE ALL ON SCHEMA %s FROM %s'', ''"switchbackkept_leave_requests"'', CASE _reader::oid WHEN 0 THEN ''PUBLIC'' ELSE _reader::text END);
+    END LOOP;
+    FOR _reader IN SELECT DISTINCT grantee FROM pg_class, aclexplode(relacl) WHERE oid = to_regclass(''"switchback_leave_requests"'' || ''.repairs'') AND grantee NOT IN (0, relowner)
+                     AND privilege_type = ''SELECT'' AND has_schema_privilege(grantee, relnamespace, ''USAGE'') LOOP
+      EXECUTE format(''GRANT USAGE ON SCHEMA %s TO %s; GRANT SELECT ON %1$s.rows, %1$s.rows_id_seq TO %2$s'', ''"switchbackkept_leave_requests"'', _reader);
+    END LOOP;
+    IF (SELECT relrowsecurity FROM pg_class WHERE oid = to_regclass(''"switchback_leave_requests"'' || ''.repairs'')) THEN
+      ALTER TABLE "switchbackkept_leave_requests".rows ENABLE ROW LEVEL SECURITY;
+    END IF;
+  END IF;
+END;
+    INSERT INTO "switchbackkept_leave_requests".rows (source, reason, fields) -- Those that are due are in repairs already.
+SELECT r ->> ''relation'', ''amend had yet to carry its added columns'', (r -> ''identity'') || (r -> ''values'')
+FROM "switchbackmv_leave_requests".added, jsonb_array_elements(rows) r
+WHERE amendment >= _since AND r -> ''due'' IS NULL AND jsonb_strip_nulls(r -> ''values'') <> ''{}'';
+  END IF;
+END $keep_added$;', 'SET CONSTRAINTS ALL IMMEDIATE']
+    || (SELECT CASE WHEN is_old THEN structures::json ->> 'unguard_old' ELSE format('SELECT %s.give_last_rules()', '"switchbackfn_leave_requests"') END FROM "switchbackmv_leave_requests".move)
     || ARRAY['-- Those that a move has given the tables whose own keys do not order their rows.
 DO $drop$
 DECLARE
@@ -2654,7 +2895,7 @@ SELECT make FROM (
   UNION ALL SELECT 2, make FROM "switchbackfn_leave_requests".carried WHERE kind = 'comment on' AND make IS NOT NULL AND NOT (SELECT is_old FROM "switchbackmv_leave_requests".move)
   UNION ALL SELECT 3, make FROM fact WHERE kind = 'comment on' AND name LIKE 'trigger %') s(turn, make) ORDER BY turn
     ) || (SELECT format('DROP SCHEMA %s CASCADE', string_agg(name, ', ')) FROM (
-            SELECT oid::regnamespace::text FROM pg_namespace WHERE nspname ~ ('^switchback[a-z]*_' || 'leave_requests' || '$')
+            SELECT oid::regnamespace::text FROM pg_namespace WHERE nspname ~ ('^switchback(?!kept)[a-z]*_' || 'leave_requests' || '$')
             UNION SELECT quote_ident(nspname) AS gate FROM pg_namespace
 WHERE nspname > 'switchbackgate_leave_requests_' AND nspname < 'switchbackgate_leave_requests_' || 'g' AND substr(nspname, length('switchbackgate_leave_requests_') + 1) ~ '^[0-9a-f]{7}$') own(name))
   LOOP
@@ -2774,7 +3015,7 @@ CREATE FUNCTION switchbackfn_leave_requests.grant_offer(_offer text) RETURNS voi
 DECLARE
   _noted "switchbackfn_leave_requests".offer := _offer::"switchbackfn_leave_requests".offer;
   -- Losing this in a crash only has the offer made again.
-  _ignored text := concat(set_config('synchronous_commit', 'off', true), pg_advisory_xact_lock_shared(1398227457, 1038803020));
+  _ignored text := concat(set_config('synchronous_commit', 'off', true), "switchback_leave_requests".share_structure());
 BEGIN
   UPDATE "switchbackmv_leave_requests".drawing SET round = -_noted.report[2][1], high = _noted.high, granted_at = clock_timestamp(),
     low = ARRAY(SELECT coalesce(offered, kept) FROM unnest(_noted.low, low) s(offered, kept))
@@ -2784,16 +3025,49 @@ END $$;
 CREATE FUNCTION switchbackfn_leave_requests.guard_commit() RETURNS void
     LANGUAGE plpgsql
     AS $$
+DECLARE
+  _ignored text;
 BEGIN
   IF NOT EXISTS (SELECT FROM pg_cursors WHERE name = 'switchback_unsealed_1038803020') THEN
-    -- A procedure that runs in no block could close the cursor and commit. The port's blocks hold the gate.
-    -- It also says so, which spares a look at every lock of the server's.
-    IF "switchbackfn_leave_requests".is_port() AND current_setting('switchback.at_gate', true) IS DISTINCT FROM 'on' AND NOT "switchbackfn_leave_requests".holds_gate() THEN
-      PERFORM "switchbackfn_leave_requests".refuse_unsealed();
-    END IF;
+    _ignored := "switchbackfn_leave_requests".require_block();
     EXECUTE format('DECLARE %I CURSOR WITH HOLD FOR SELECT %s.refuse_unsealed()', 'switchback_unsealed_1038803020', '"switchbackfn_leave_requests"');
   END IF;
 END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.guard_gate() RETURNS void
+    LANGUAGE plpgsql
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    SET lock_timeout TO '200ms'
+    AS $_$
+DECLARE
+  _guarded text;
+  _statement text;
+  _has_changed boolean := false;
+BEGIN
+  IF NOT EXISTS (SELECT FROM (SELECT * FROM (SELECT quote_ident(nspname) AS gate FROM pg_namespace
+WHERE nspname > 'switchbackgate_leave_requests_' AND nspname < 'switchbackgate_leave_requests_' || 'g' AND substr(nspname, length('switchbackgate_leave_requests_') + 1) ~ '^[0-9a-f]{7}$') g OFFSET 0) g WHERE "switchback_leave_requests".is_held_by(gate, false)) THEN
+    RETURN;
+  END IF;
+  PERFORM set_config('synchronous_commit', 'local', true), "switchback_leave_requests".lock_gate();
+  _guarded := (SELECT min(gate) FROM (SELECT * FROM (SELECT quote_ident(nspname) AS gate FROM pg_namespace
+WHERE nspname > 'switchbackgate_leave_requests_' AND nspname < 'switchbackgate_leave_requests_' || 'g' AND substr(nspname, length('switchbackgate_leave_requests_') + 1) ~ '^[0-9a-f]{7}$') g OFFSET 0) g WHERE "switchback_leave_requests".is_guarded(gate));
+  IF _guarded IS NULL THEN
+    _guarded := "switchbackfn_leave_requests".new_gate_name();
+    _has_changed := true;
+    EXECUTE format('CREATE SCHEMA %s; CREATE VIEW %1$s.gate AS SELECT; GRANT USAGE ON SCHEMA %1$s TO PUBLIC; REVOKE ALL ON %1$s.gate FROM PUBLIC', _guarded);
+  END IF;
+  FOR _statement IN SELECT "switchback_leave_requests".grants_due(_guarded) LOOP
+    _has_changed := true;
+    EXECUTE _statement;
+  END LOOP;
+  PERFORM "switchbackfn_leave_requests".turn_gate(true) WHERE _has_changed;
+EXCEPTION WHEN OTHERS THEN
+  IF SQLSTATE <> '55P03' AND -- Null if there is none. It changes with any of them.
+(SELECT string_agg(concat_ws(' ', e.oid, e.xmin, p.xmin), ',' ORDER BY e.oid) FROM pg_event_trigger e JOIN pg_proc p ON p.oid = e.evtfoid
+ WHERE e.evtenabled IN ('O', 'A') AND e.evtevent <> 'login') IS NULL THEN
+    RAISE;
+  END IF;
+END $_$;
 
 CREATE FUNCTION switchbackfn_leave_requests.hand_over(k switchbackfn_leave_requests.key, r switchbackfn_leave_requests.record) RETURNS text[]
     LANGUAGE plpgsql STABLE
@@ -2845,26 +3119,8 @@ CREATE FUNCTION switchbackfn_leave_requests.has_copied(k switchbackfn_leave_requ
     LANGUAGE plpgsql STABLE
     AS $$
 BEGIN
-  RETURN (SELECT bool_and(copied OR (upto IS NOT NULL AND k > "switchbackfn_leave_requests".key_of(upto)) OR (coalesce(copied_to, after) IS NOT NULL AND k <= "switchbackfn_leave_requests".key_of(coalesce(copied_to, after))))
+  RETURN (SELECT bool_and(copied OR k > "switchbackfn_leave_requests".key_of(upto) OR (coalesce(copied_to, after) IS NOT NULL AND k <= "switchbackfn_leave_requests".key_of(coalesce(copied_to, after))))
           FROM "switchbackmv_leave_requests".ranges WHERE link = (0 * 1 + 0 / 1)::integer) IS TRUE;
-END $$;
-
-CREATE FUNCTION switchbackfn_leave_requests.has_declining_code() RETURNS boolean
-    LANGUAGE plpgsql STABLE
-    AS $$
-BEGIN
-  RETURN EXISTS (
-    SELECT FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
-    WHERE p.oid >= 16384 AND nspname !~ '^switchback[a-z]*_' AND coalesce(pg_get_function_sqlbody(p.oid), prosrc) ~* 'conflict[^;]*update[^;]*where'
-    UNION ALL
-    SELECT FROM pg_rewrite WHERE oid >= 16384 AND strpos(ev_action::text, ':onConflictWhere {') > 0
-    UNION ALL
-    -- Its type's bits are for a row, before, a delete and an update.
-    SELECT FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid JOIN pg_language l ON l.oid = prolang
-    WHERE tgtype & 3 = 3 AND tgtype & 24 <> 0 AND coalesce(pg_partition_root(tgrelid), tgrelid) = ANY ((SELECT ARRAY['public.leave_requests']::text[]::regclass[])::regclass[])
-      AND pronamespace::regnamespace::text !~ '^"?switchback[a-z]*_'
-      AND (lanname <> 'plpgsql' OR prosrc ~* '[[:<:]](new|old)[[:space:]]*:=[[:space:]]*null'
-           OR prosrc ~* concat('[[:<:]]return[[:>:]](?![[:space:]]+(old', CASE WHEN tgtype & 8 = 0 THEN '|new' END, ')[[:space:]]*;)')));
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.has_deferred_key_that_stays() RETURNS boolean
@@ -2882,6 +3138,13 @@ CREATE FUNCTION switchbackfn_leave_requests.has_left_keys() RETURNS boolean
     LANGUAGE sql STABLE
     AS $$SELECT false$$;
 
+CREATE FUNCTION switchbackfn_leave_requests.has_mirrored_link() RETURNS boolean
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM "switchbackmv_leave_requests".fences WHERE NOT alone);
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.has_only_altered(_links integer[]) RETURNS boolean
     LANGUAGE plpgsql
     AS $$
@@ -2895,42 +3158,6 @@ BEGIN
     RETURN false;
   END IF;
   RETURN NOT "switchbackfn_leave_requests".has_used_unsettled_rows(_links);
-END $$;
-
-CREATE FUNCTION switchbackfn_leave_requests.has_only_written() RETURNS boolean
-    LANGUAGE plpgsql
-    AS $$
-DECLARE
-  _written oid[];
-  _functions oid[];
-  _has_rules boolean;
-  _is_checked boolean;
-BEGIN
-  SELECT array_agg(id) FILTER (WHERE catalog = 'pg_class'::regclass AND "switchbackfn_leave_requests".has_changed_rows(id)),
-         array_agg(id) FILTER (WHERE catalog = 'pg_proc'::regclass),
-         bool_or(catalog = 'pg_class'::regclass AND EXISTS (
-           SELECT FROM pg_rewrite WHERE ev_class = id AND strpos(concat(ev_qual, ev_action), ':hasForUpdate true') > 0 OFFSET 0))
-  INTO _written, _functions, _has_rules FROM "switchbackfn_leave_requests".applications_objects();
-  SELECT bool_or(k.conrelid = tgrelid AND pg_stat_get_xact_tuples_inserted(tgrelid) > 0) INTO _is_checked
-  FROM unnest(_written) id, LATERAL (SELECT * FROM pg_trigger WHERE tgrelid = id AND tgconstrrelid <> 0 OFFSET 0) t,
-    LATERAL (SELECT conrelid FROM pg_constraint WHERE oid = tgconstraint AND contype = 'f' OFFSET 0) k
-  WHERE EXISTS (SELECT FROM pg_class c WHERE c.oid = tgconstrrelid AND (relkind <> 'r' OR pg_stat_get_xact_numscans(c.oid) > 0 OR EXISTS (
-    SELECT FROM pg_index WHERE indrelid = c.oid AND pg_stat_get_xact_numscans(indexrelid) > 0 OFFSET 0)) OFFSET 0);
-  IF _is_checked THEN
-    RETURN false;
-  ELSIF NOT _is_checked OR _has_rules OR current_setting('switchback.only_writes', true) IS DISTINCT FROM 'on' THEN
-    RETURN NULL;
-  END IF;
-  RETURN nullif(NOT EXISTS (
-    -- No other kind of function may lock.
-    SELECT FROM pg_proc p WHERE oid = ANY (_functions) AND CASE WHEN provolatile = 'v' THEN
-      prolang NOT IN (SELECT oid FROM pg_language WHERE lanname IN ('sql', 'plpgsql'))
-      OR coalesce(pg_get_function_sqlbody(p.oid), prosrc) ~* '[[:<:]](lock|execute|share)[[:>:]]|[[:<:]]for[[:>:]][^;]*update' END
-    UNION ALL
-    -- Nothing depends on that schema.
-    SELECT FROM pg_extension WHERE oid >= 16384 AND extnamespace = 'pg_catalog'::regnamespace
-    UNION ALL
-    SELECT FROM pg_policy WHERE oid >= 16384 AND strpos(concat(polqual, polwithcheck), ':hasForUpdate true') > 0), false);
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.has_orphan(_link integer) RETURNS boolean
@@ -3027,13 +3254,14 @@ BEGIN
         LATERAL (SELECT id UNION SELECT relid FROM pg_partition_tree(id)) part(id)
       JOIN pg_attribute ON attrelid = part.id WHERE attname = own.name)
     SELECT FROM placed JOIN pg_index i ON indrelid = id
-    WHERE id = _relation AND NOT _keys_only AND (indisunique OR indisexclusion) AND NOT EXISTS (
+    WHERE id = coalesce(_relation, id) AND NOT _keys_only AND (indisunique OR indisexclusion) AND NOT EXISTS (
       SELECT FROM generate_series(1, indnkeyatts) n WHERE indkey[n - 1] = attnum AND NOT EXISTS (
         SELECT FROM pg_constraint k JOIN pg_operator o ON o.oid = k.conexclop[n]
         WHERE (k.conrelid, k.conindid) = (id, i.indexrelid) AND oprname <> '='))
     UNION ALL
     SELECT FROM pg_constraint k LEFT JOIN placed child ON child.id = conrelid LEFT JOIN placed parent ON parent.id = confrelid
-    WHERE contype = 'f' AND _relation IN (conrelid, confrelid) AND coalesce(child.id, parent.id) IS NOT NULL
+    WHERE contype = 'f' AND coalesce(_relation IN (conrelid, confrelid), child.id IS NOT NULL AND parent.id IS NOT NULL)
+      AND coalesce(child.id, parent.id) IS NOT NULL
       AND (confkey[array_position(conkey, child.attnum)] = parent.attnum) IS NOT TRUE);
 END $$;
 
@@ -3082,6 +3310,7 @@ DECLARE
   _is_set boolean;
   _is_beyond boolean;
   _has_ended boolean;
+  _is_read_only boolean := current_setting('transaction_read_only');
 BEGIN
   IF NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".fences WHERE authority AND NOT alone) THEN
     RETURN false;
@@ -3092,11 +3321,11 @@ BEGIN
   FROM "switchbackmv_leave_requests".drawing, unnest(_used) name, array_position(ARRAY['public.leave_requests_id_seq']::text[], name) n, "switchbackfn_leave_requests".place_of(name::regclass) place;
   -- setval always takes a transaction id, and nextval seldom.
   IF _is_set OR NOT _has_written AND (_is_beyond OR _has_ended AND pg_current_xact_id_if_assigned() IS NOT NULL) THEN
-    RETURN "switchbackfn_leave_requests".next_round() IS NOT NULL;
+    RETURN CASE WHEN _is_read_only THEN true ELSE "switchbackfn_leave_requests".next_round() IS NOT NULL END;
   END IF;
   RETURN _has_ended AND NOT _has_written;
 EXCEPTION WHEN lock_not_available THEN
-  RETURN "switchbackfn_leave_requests".next_round() IS NOT NULL;
+  RETURN CASE WHEN _is_read_only THEN true ELSE "switchbackfn_leave_requests".next_round() IS NOT NULL END;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.has_untold_numbers(_has_written boolean DEFAULT false) RETURNS boolean
@@ -3106,6 +3335,14 @@ DECLARE
   _used text[] := "switchbackfn_leave_requests".used_sequences();
 BEGIN
   RETURN CASE WHEN _used = '{}' THEN false ELSE "switchbackfn_leave_requests".has_untold(_used, _has_written) END;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.has_unwatched_table() RETURNS boolean
+    LANGUAGE plpgsql IMMUTABLE
+    SET jit TO 'off'
+    AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM "switchbackfn_leave_requests".moving_family WHERE NOT "switchbackfn_leave_requests".is_watched(id));
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.has_used_any(_relations oid[]) RETURNS boolean
@@ -3158,10 +3395,24 @@ END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.has_written_own_tables() RETURNS boolean
     LANGUAGE plpgsql
-    AS $$
+    AS $_$
 BEGIN
-  RETURN ("switchbackfn_leave_requests".survey_locks(false)).wrote_own_tables;
-END $$;
+  IF NOT "switchbackfn_leave_requests".may_have_written_others() THEN
+    RETURN false;
+  END IF;
+  RETURN EXISTS (
+    SELECT FROM pg_locks l LEFT JOIN LATERAL (SELECT * FROM pg_class WHERE oid = l.relation OFFSET 0) c ON true
+    WHERE l.pid = pg_backend_pid() AND l.locktype IN ('relation', 'object')
+      -- A session's first temporary table empties the schema that an earlier session left, and locks it for that.
+      AND (l.classid, l.objid) IS DISTINCT FROM ('pg_namespace'::regclass::oid, pg_my_temp_schema())
+      AND (l.mode = 'AccessExclusiveLock' OR l.mode IN ('RowExclusiveLock', 'ExclusiveLock') AND c.relkind IN ('r', 'f', 'm'))
+      -- TRUNCATE locks these with their table. Any other cause is a change that a group refuses.
+      AND (false AND c.relkind IN ('i', 't', 'S')) IS NOT TRUE
+      AND (c.oid IS NULL AND NOT false OR c.oid = 'pg_largeobject'::regclass
+           OR c.relpersistence <> 't'
+             AND c.relnamespace::regnamespace::text !~ '^(pg_catalog$|"?switchback(fn|old|new|ix|mv|gate)?_)'
+             AND coalesce(pg_partition_root(c.oid), c.oid) <> ALL ((SELECT ARRAY['public.leave_requests']::text[]::regclass[])::regclass[])));
+END $_$;
 
 CREATE FUNCTION switchbackfn_leave_requests.hashes(_link integer, _from text[], _ends text[]) RETURNS TABLE(parts text[], hash bigint)
     LANGUAGE plpgsql STABLE
@@ -3306,24 +3557,26 @@ CREATE FUNCTION switchbackfn_leave_requests.hold_written(_keys switchbackfn_leav
     AS $$
 DECLARE
   _link integer;
+  _is_alone boolean;
   _ignored text;
 BEGIN
   IF current_setting('switchback.sealed_in_1038803020', true) <> '' THEN
     RAISE feature_not_supported USING MESSAGE = 'switchback: a record was written after the transaction was sealed';
   END IF;
-  FOR _link IN
-    WITH mirrored AS (
-      SELECT f.link, k.* FROM unnest(_keys) k,
-        LATERAL (SELECT link FROM "switchbackmv_leave_requests".fences WHERE slice = ((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer AND NOT alone OFFSET 0) f),
+  FOR _link, _is_alone IN
+    WITH written AS (
+      SELECT f.link, f.alone, k.* FROM unnest(_keys) k,
+        LATERAL (SELECT link, alone FROM "switchbackmv_leave_requests".fences WHERE slice = ((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer OFFSET 0) f
+      WHERE NOT f.alone OR (SELECT "switchbackfn_leave_requests".has_mirrored_link())),
     noted AS (
-      INSERT INTO "switchbackfn_leave_requests".steps SELECT pg_current_xact_id()::text::bigint, 0, k1, k2, false FROM mirrored
+      INSERT INTO "switchbackfn_leave_requests".steps SELECT pg_current_xact_id()::text::bigint, 0, k1, k2, false FROM written
       ON CONFLICT DO NOTHING)
-    SELECT DISTINCT link FROM mirrored
+    SELECT DISTINCT link, alone FROM written
   LOOP
     _ignored := "switchbackfn_leave_requests".keep_to_link(_link);
   END LOOP;
   IF _link IS NOT NULL AND coalesce(current_setting('switchback.held_1038803020', true), '') = '' THEN
-    _ignored := "switchbackfn_leave_requests".guard_commit();
+    _ignored := CASE WHEN _is_alone THEN "switchbackfn_leave_requests".require_block() ELSE "switchbackfn_leave_requests".guard_commit() END;
   END IF;
 END $$;
 
@@ -3373,7 +3626,7 @@ CREATE FUNCTION switchbackfn_leave_requests.holds_transactions(_link integer) RE
     SET lc_monetary TO 'C'
     AS $$
 DECLARE
-  _ignored text := pg_advisory_xact_lock_shared(1398227457, 1038803020);
+  _ignored text := "switchback_leave_requests".share_structure();
   _oldest xid8 := "switchbackfn_leave_requests".oldest_poster(_link);
 BEGIN
   RETURN EXISTS (
@@ -3518,19 +3771,13 @@ END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.is_agent() RETURNS boolean
     LANGUAGE sql STABLE
-    RETURN (current_setting('application_name'::text) = 'switchback'::text);
+    RETURN ((current_setting('application_name'::text) = 'switchback'::text) AND has_schema_privilege(CASE WHEN (current_setting('role'::text) = 'none'::text) THEN SESSION_USER ELSE (current_setting('role'::text))::name END, (to_regnamespace('"switchback_leave_requests"'::text))::oid, 'CREATE'::text));
 
-CREATE FUNCTION switchbackfn_leave_requests.is_apart(_entry bigint) RETURNS boolean
-    LANGUAGE sql IMMUTABLE
-    RETURN ((_entry & (1)::bigint) = 1);
-
-CREATE FUNCTION switchbackfn_leave_requests.is_bystander(_lost_is_apart boolean) RETURNS boolean
+CREATE FUNCTION switchbackfn_leave_requests.is_bystander() RETURNS boolean
     LANGUAGE plpgsql
     AS $_$
-DECLARE
-  _is_blind boolean := CASE WHEN current_setting('switchback.held_1038803020', true) <> '' THEN NOT "switchbackfn_leave_requests".runs_users_code() ELSE false END;
 BEGIN
-  IF NOT _is_blind AND (NOT _lost_is_apart OR "switchbackfn_leave_requests".may_have_declined() OR "switchbackfn_leave_requests".has_declining_code()) THEN
+  IF (CASE WHEN current_setting('switchback.held_1038803020', true) <> '' THEN "switchbackfn_leave_requests".runs_users_code() ELSE true END) THEN
     RETURN false;
   END IF;
   RETURN NOT EXISTS (
@@ -3539,8 +3786,8 @@ BEGIN
       WHEN l.locktype = 'advisory' THEN NOT (CASE l.objsubid WHEN 2 THEN l.classid::bigint >> 8 = 1398227473 >> 8 ELSE l.classid::bigint = 4461624999284310016::bigint >> 32 END)
       WHEN l.locktype <> 'relation' OR NOT (c.relkind IN ('r', 'p', 'f', 'm', 'v') AND c.relpersistence <> 't'
   AND c.relnamespace::regnamespace::text !~ '^(pg_catalog$|"?switchback(fn|old|new|ix|mv|gate)?_)') THEN false
-      WHEN l.mode = 'RowShareLock' AND _is_blind THEN "switchbackfn_leave_requests".has_rule_across_links(c.oid, true)
-      WHEN l.mode <> 'RowExclusiveLock' THEN "switchbackfn_leave_requests".is_explicit(l.mode)
+      WHEN l.mode = 'RowShareLock' THEN "switchbackfn_leave_requests".has_rule_across_links(c.oid, true)
+      WHEN l.mode <> 'RowExclusiveLock' THEN l.mode NOT IN ('AccessShareLock', 'SIReadLock')
       WHEN NOT current_setting('track_counts')::boolean
         OR pg_stat_get_xact_tuples_inserted(c.oid) + pg_stat_get_xact_tuples_updated(c.oid) > pg_stat_get_xact_tuples_hot_updated(c.oid)
         THEN "switchbackfn_leave_requests".has_rule_across_links(c.oid, false)
@@ -3565,10 +3812,6 @@ BEGIN
   PERFORM "switchbackfn_leave_requests".lock_every_slice(0, 0, 0);
   RETURN (SELECT bool_and(NOT authority AND epoch BETWEEN _lowest AND _highest) FROM "switchbackfn_leave_requests".valid_fences) IS TRUE;
 END $$;
-
-CREATE FUNCTION switchbackfn_leave_requests.is_explicit(_mode text) RETURNS boolean
-    LANGUAGE sql IMMUTABLE
-    RETURN (_mode <> ALL (ARRAY['AccessShareLock'::text, 'RowExclusiveLock'::text, 'SIReadLock'::text]));
 
 CREATE FUNCTION switchbackfn_leave_requests.is_higher(_epoch bigint, _counter bigint, _than_epoch bigint, _than_counter bigint) RETURNS boolean
     LANGUAGE sql IMMUTABLE
@@ -3649,9 +3892,25 @@ BEGIN
   RETURN "switchbackfn_leave_requests".is_plain_now();
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.is_port() RETURNS boolean
+CREATE FUNCTION switchbackfn_leave_requests.may_pass_for_port() RETURNS boolean
+    LANGUAGE plpgsql
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    AS $$
+BEGIN
+  RETURN CASE WHEN -- A condition: the session has our role's rights. current_user would not do, since in a cascade or a SECURITY DEFINER function it is the owner.
+pg_catalog.has_schema_privilege(
+  CASE WHEN pg_catalog.current_setting('role') OPERATOR(pg_catalog.=) 'none' THEN SESSION_USER ELSE pg_catalog.current_setting('role')::pg_catalog.name END,
+  pg_catalog.to_regnamespace('"switchback_leave_requests"')::pg_catalog.oid, 'CREATE') OR statement_timestamp() < "switchbackfn_leave_requests".unmarked_until() THEN true
+              WHEN "switchbackfn_leave_requests".holds_gate() THEN "switchbackfn_leave_requests".mark_as_port() ELSE false END;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.port_mark() RETURNS text
     LANGUAGE sql STABLE
-    RETURN (NOT (current_setting('switchback.port'::text, true) IS DISTINCT FROM 'on'::text));
+    RETURN ('switchback.entered_'::text || encode(sha256((timestamptz_send(pg_postmaster_start_time()) || int4send(pg_backend_pid()))), 'hex'::text));
+
+CREATE FUNCTION switchbackfn_leave_requests.is_port() RETURNS boolean
+    LANGUAGE sql
+    RETURN (switchbackfn_leave_requests.claims_port() AND ((current_setting(switchbackfn_leave_requests.port_mark(), true) IS NOT NULL) OR switchbackfn_leave_requests.may_pass_for_port()));
 
 CREATE FUNCTION switchbackfn_leave_requests.is_portable(_keys switchbackfn_leave_requests.key[]) RETURNS boolean
     LANGUAGE plpgsql STABLE
@@ -3743,9 +4002,15 @@ BEGIN
     SELECT FROM pg_lock_status() WHERE pid = _sender AND mode <> 'SIReadLock' AND relation = ANY ("switchbackfn_leave_requests".relations_of((SELECT ARRAY['public.leave_requests']::text[]::regclass[])::regclass[]))) END;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.is_wrapper() RETURNS boolean
+CREATE FUNCTION switchbackfn_leave_requests.is_watched(_table oid) RETURNS boolean
     LANGUAGE sql STABLE
-    RETURN (NOT (current_setting('switchback.wrapper'::text, true) IS DISTINCT FROM 'on'::text));
+    AS $$
+  SELECT coalesce(bool_and(fires OR tgname = 'switchback_row') AND (
+           count(*) FILTER (WHERE tgname IN ('switchback_insert', 'switchback_update', 'switchback_delete')) = 3
+           OR bool_or(fires AND tgname IN ('switchback_row', 'switchback_newcomer_' || _table))), false)
+  FROM pg_trigger, LATERAL (SELECT tgenabled = 'A' OR tgenabled = 'O' AND current_setting('session_replication_role') <> 'replica') f(fires)
+  WHERE tgrelid = _table AND starts_with(tgname, 'switchback_')
+$$;
 
 CREATE FUNCTION switchbackfn_leave_requests.journal_end(_link integer, _readmit bigint) RETURNS bigint
     LANGUAGE plpgsql STABLE
@@ -3974,7 +4239,7 @@ CREATE FUNCTION switchbackfn_leave_requests.keys_in_a_parcel(_parts text[]) RETU
     SET lock_timeout TO '2s'
     AS $$
 DECLARE
-  _ignored text := pg_advisory_xact_lock_shared(1398227457, 1038803020);
+  _ignored text := "switchback_leave_requests".share_structure();
   _keys "switchbackfn_leave_requests".key[] := "switchbackfn_leave_requests".keys_of(_parts);
 BEGIN
   RETURN coalesce("switchbackfn_leave_requests".parcelful(_keys), cardinality(_keys));
@@ -4001,6 +4266,17 @@ CREATE FUNCTION switchbackfn_leave_requests.keys_of(_parts text[]) RETURNS switc
     AS $$
 BEGIN
   RETURN ARRAY(SELECT ROW(_parts[i + 0]::bigint, _parts[i + 1]::bigint)::"switchbackfn_leave_requests".key FROM generate_series(1, cardinality(_parts), 2) i);
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.keys_of_others(_link integer, _deposited pg_snapshot, _most integer) RETURNS switchbackfn_leave_requests.key[]
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN ARRAY(
+    SELECT ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key
+    FROM (SELECT link AS id, "switchbackfn_leave_requests".oldest_poster(link) AS oldest FROM "switchbackmv_leave_requests".links WHERE link <> _link OFFSET 0) l,
+      LATERAL (SELECT * FROM "switchbackmv_leave_requests".outbox WHERE link + 0 = l.id AND poster >= l.oldest ORDER BY poster OFFSET 0) k
+    WHERE pg_visible_in_snapshot(k.poster, _deposited) IS NOT TRUE LIMIT _most);
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.knotted() RETURNS boolean[]
@@ -4036,36 +4312,6 @@ BEGIN
   _parcel.keys := _keys;
   _parcel.sequences := CASE WHEN true THEN "switchbackfn_leave_requests".sequences() END;
   RETURN _parcel;
-END $$;
-
-CREATE FUNCTION switchbackfn_leave_requests.lacking_among(_link integer, _keys text, _epochs text, _counters text) RETURNS SETOF text[]
-    LANGUAGE plpgsql STABLE
-    SET search_path TO '$user', 'public', 'pg_temp'
-    SET "TimeZone" TO 'UTC'
-    SET "DateStyle" TO 'ISO, YMD'
-    SET "IntervalStyle" TO 'postgres'
-    SET extra_float_digits TO '1'
-    SET bytea_output TO 'hex'
-    SET work_mem TO '32MB'
-    SET enable_seqscan TO 'off'
-    SET enable_bitmapscan TO 'off'
-    SET jit TO 'off'
-    SET max_parallel_workers_per_gather TO '0'
-    SET plan_cache_mode TO 'force_generic_plan'
-    SET standard_conforming_strings TO 'on'
-    SET array_nulls TO 'on'
-    SET transform_null_equals TO 'off'
-    SET quote_all_identifiers TO 'off'
-    SET xmloption TO 'content'
-    SET lc_monetary TO 'C'
-    SET lock_timeout TO '2s'
-    AS $$
-BEGIN
-  RETURN QUERY
-    SELECT "switchbackfn_leave_requests".parts_of(ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key)
-    FROM unnest(_keys::"switchbackfn_leave_requests".key[], _epochs::bigint[], _counters::bigint[]) k(k1, k2, epoch, counter)
-    WHERE NOT EXISTS (SELECT FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 AND (t.epoch, t.counter) >= (k.epoch, k.counter) OFFSET 0)
-      AND NOT "switchbackfn_leave_requests".is_spent(ROW(k."k1", k."k2"), k.epoch, k.counter) AND (0 * 1 + 0 / 1)::integer = _link;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.lacks_part(_part jsonb) RETURNS boolean
@@ -4248,7 +4494,7 @@ DECLARE
   _pinned text := CASE WHEN ARRAY[pg_catalog.current_setting('search_path'), pg_catalog.current_setting('timezone'), pg_catalog.current_setting('datestyle'), pg_catalog.current_setting('intervalstyle'), pg_catalog.current_setting('extra_float_digits'), pg_catalog.current_setting('bytea_output'), pg_catalog.current_setting('plan_cache_mode'), pg_catalog.current_setting('standard_conforming_strings'), pg_catalog.current_setting('array_nulls'), pg_catalog.current_setting('transform_null_equals'), pg_catalog.current_setting('quote_all_identifiers'), pg_catalog.current_setting('xmloption'), pg_catalog.current_setting('lock_timeout')] OPERATOR(pg_catalog.<>) ARRAY[("switchbackfn_leave_requests".pinned_settings())[1], ("switchbackfn_leave_requests".pinned_settings())[2], ("switchbackfn_leave_requests".pinned_settings())[3], ("switchbackfn_leave_requests".pinned_settings())[4], ("switchbackfn_leave_requests".pinned_settings())[5], ("switchbackfn_leave_requests".pinned_settings())[6], ("switchbackfn_leave_requests".pinned_settings())[12], ("switchbackfn_leave_requests".pinned_settings())[13], ("switchbackfn_leave_requests".pinned_settings())[14], ("switchbackfn_leave_requests".pinned_settings())[15], ("switchbackfn_leave_requests".pinned_settings())[16], ("switchbackfn_leave_requests".pinned_settings())[17], ("switchbackfn_leave_requests".pinned_settings())[18]]
      THEN "switchbackfn_leave_requests".pin_settings("switchbackfn_leave_requests".pinned_settings()) END;
   k "switchbackfn_leave_requests".key;
-  _ignored text := concat(pg_advisory_xact_lock_shared(1398227457, 1038803020), pg_advisory_xact_lock_shared(1398227460, 1038803020),
+  _ignored text := concat("switchback_leave_requests".share_structure(), "switchback_leave_requests".share_carrier(),
                           set_config('switchback.landing_1038803020', 'on', true), set_config('lc_monetary', 'C', true));
 BEGIN
   IF _amendment::integer <> "switchbackfn_leave_requests".amendment() OR "switchbackfn_leave_requests".owes() OR "switchbackfn_leave_requests".held_loads() IS NOT NULL THEN
@@ -4340,9 +4586,6 @@ BEGIN
   IF _xid OPERATOR(pg_catalog.=) 0 THEN
     _ignored := pg_catalog.concat(pg_catalog.set_config('lock_timeout', '500ms', true), "switchbackfn_leave_requests".land_numbers(_link, _parcel), -- An expression for the end of a call that fires the user's triggers, which may have hidden the server's warnings.
 CASE WHEN current_setting('client_min_messages') = 'error' THEN set_config('client_min_messages', 'warning', false) END);
-    RETURN NULL;
-  ELSIF _xid OPERATOR(pg_catalog.<) 0 THEN
-    _ignored := pg_catalog.concat(pg_catalog.set_config('synchronous_commit', 'off', true), "switchbackfn_leave_requests".keep_part(_parcel));
     RETURN NULL;
   END IF;
   IF (CASE WHEN _parcel.units IS NULL THEN "switchbackfn_leave_requests".land_lone(_link, _parcel) END) IS NOT TRUE THEN
@@ -4466,11 +4709,13 @@ CREATE FUNCTION switchbackfn_leave_requests.links_with_entries() RETURNS SETOF i
     AS $$
 DECLARE
   _most CONSTANT integer := 1000;
-  _ignored text := pg_advisory_xact_lock_shared(1398227457, 1038803020);
-  _oldest xid8 := coalesce(nullif(current_setting('switchback.oldest_poster_1038803020', true), ''), '0');
+  _ignored text := "switchback_leave_requests".share_structure();
+  _run text := concat(' ', (SELECT token FROM "switchback_leave_requests".boot));
+  _kept text := current_setting('switchback.oldest_poster_1038803020', true);
+  _oldest xid8 := CASE WHEN _kept = split_part(_kept, ' ', 1) || _run THEN split_part(_kept, ' ', 1) ELSE '0' END;
   _links integer[];
 BEGIN
-  SELECT array_agg(link), set_config('switchback.oldest_poster_1038803020', least(min(poster), pg_snapshot_xmin(pg_current_snapshot()))::text, false)
+  SELECT array_agg(link), set_config('switchback.oldest_poster_1038803020', least(min(poster), pg_snapshot_xmin(pg_current_snapshot())) || _run, false)
   INTO _links, _ignored
   FROM (SELECT link, poster FROM "switchbackmv_leave_requests".outbox WHERE poster >= _oldest ORDER BY poster LIMIT _most) e;
   IF _links IS NOT NULL THEN
@@ -4507,7 +4752,7 @@ DECLARE
   _listed integer := 0;
   _passed integer := 0;
   _result "switchbackfn_leave_requests".result;
-  _ignored text := pg_advisory_xact_lock_shared(1398227457, 1038803020);
+  _ignored text := "switchback_leave_requests".share_structure();
 BEGIN
   PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" WHERE false) locked LIMIT 0;
   IF current_setting('synchronous_standby_names') <> '' THEN
@@ -4734,7 +4979,7 @@ CREATE FUNCTION switchbackfn_leave_requests.list_writer(_who text) RETURNS void
 DECLARE
   _lately timestamptz := clock_timestamp() - interval '1 second';
 BEGIN
-  PERFORM pg_advisory_xact_lock_shared(1398227461, 1038803020);
+  PERFORM "switchback_leave_requests".share_unwrapped();
   -- The session cannot remember this, because a pooler hands it on. Serializable writers that read the list would fail each other.
   IF current_setting('transaction_isolation') = 'serializable'
      OR NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".writers WHERE at > _lately AND who = _who) THEN
@@ -4816,8 +5061,8 @@ CREATE FUNCTION switchbackfn_leave_requests.lock_fences(_wait_ms integer) RETURN
     LANGUAGE plpgsql
     AS $$
 BEGIN
-  PERFORM set_config('lock_timeout', _wait_ms::text, true), pg_advisory_xact_lock_shared(1398227457, 1038803020);
-  PERFORM "switchbackfn_leave_requests".note_wanted(), "switchbackfn_leave_requests".lock_gate(), "switchbackfn_leave_requests".require_no_deploy(), "switchbackfn_leave_requests".lock_writers(_wait_ms), "switchbackfn_leave_requests".turn_gate();
+  PERFORM set_config('lock_timeout', _wait_ms::text, true), "switchback_leave_requests".share_structure();
+  PERFORM "switchbackfn_leave_requests".note_wanted(), "switchbackfn_leave_requests".lock_gate(), "switchbackfn_leave_requests".lock_writers(_wait_ms), "switchbackfn_leave_requests".turn_gate();
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.lock_gate() RETURNS void
@@ -4828,6 +5073,7 @@ DECLARE
 BEGIN
   FOR _gate IN SELECT quote_ident(nspname) AS gate FROM pg_namespace
 WHERE nspname > 'switchbackgate_leave_requests_' AND nspname < 'switchbackgate_leave_requests_' || 'g' AND substr(nspname, length('switchbackgate_leave_requests_') + 1) ~ '^[0-9a-f]{7}$' LOOP
+    CONTINUE WHEN "switchback_leave_requests".is_left_to_strangers(_gate);
     EXECUTE format('LOCK %s.gate IN SHARE ROW EXCLUSIVE MODE', _gate);
   END LOOP;
 EXCEPTION WHEN invalid_schema_name THEN
@@ -4838,16 +5084,15 @@ CREATE FUNCTION switchbackfn_leave_requests.lock_link(_link integer) RETURNS voi
     LANGUAGE plpgsql
     AS $$
 DECLARE
-  _ignored text;
+  _ignored boolean := "switchbackfn_leave_requests".take_link(_link, true);
 BEGIN
-  _ignored := pg_advisory_xact_lock(4461624999284310016 + _link);
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.lock_lost(_link integer, _run bigint, _xid bigint, _number integer) RETURNS boolean
     LANGUAGE plpgsql
     AS $$
 BEGIN
-  PERFORM pg_advisory_xact_lock_shared(1398227457, 1038803020), pg_advisory_xact_lock_shared(1398227460, 1038803020);
+  PERFORM "switchback_leave_requests".share_structure(), "switchback_leave_requests".share_carrier();
   IF "switchbackfn_leave_requests".xid_in("switchbackfn_leave_requests".in_slot(_number)) <> _xid THEN
     RETURN false;
   END IF;
@@ -4869,7 +5114,7 @@ END $$;
 CREATE FUNCTION switchbackfn_leave_requests.lock_reconciling_links() RETURNS boolean
     LANGUAGE sql
     AS $$
-  SELECT bool_and(pg_try_advisory_xact_lock(4461624999284310016 + link)) IS TRUE FROM "switchbackmv_leave_requests".links WHERE reconciling
+  SELECT bool_and("switchbackfn_leave_requests".try_link(link)) IS TRUE FROM "switchbackmv_leave_requests".links WHERE reconciling
 $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.lock_roots(_keys switchbackfn_leave_requests.key[]) RETURNS void
@@ -4945,9 +5190,9 @@ CREATE FUNCTION switchbackfn_leave_requests.lock_slices(_wait_ms integer, _epoch
     AS $$
 BEGIN
   BEGIN
-    PERFORM set_config('lock_timeout', '3s', true), pg_advisory_xact_lock_shared(1398227457, 1038803020);
+    PERFORM set_config('lock_timeout', '3s', true), "switchback_leave_requests".share_structure();
     IF NOT "switchbackfn_leave_requests".is_open_below(_epochs) THEN
-      PERFORM pg_advisory_xact_lock(1398227460, 1038803020);
+      PERFORM "switchback_leave_requests".lock_carrier();
       -- Another agent may have opened one meanwhile.
       IF NOT "switchbackfn_leave_requests".is_open_below(_epochs) THEN
         RETURN false;
@@ -4971,8 +5216,8 @@ CREATE FUNCTION switchbackfn_leave_requests.lock_writers(_wait_ms integer) RETUR
     LANGUAGE plpgsql
     AS $$
 BEGIN
-  PERFORM set_config('lock_timeout', _wait_ms::text, true), pg_advisory_xact_lock_shared(1398227457, 1038803020);
-  PERFORM pg_advisory_xact_lock(1398227460, 1038803020), pg_advisory_xact_lock(1398227456, 1038803020);
+  PERFORM set_config('lock_timeout', _wait_ms::text, true), "switchback_leave_requests".share_structure();
+  PERFORM "switchback_leave_requests".lock_carrier(), "switchback_leave_requests".lock_fence();
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.made_into_times(_sql text) RETURNS TABLE(written text, strings text)
@@ -5134,6 +5379,10 @@ CREATE FUNCTION switchbackfn_leave_requests.many_clash() RETURNS boolean
   SELECT EXISTS (SELECT FROM "switchbackfn_leave_requests".held_back WHERE clash OFFSET 1000)
 $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.mark_as_port() RETURNS boolean
+    LANGUAGE sql
+    RETURN (set_config(switchbackfn_leave_requests.port_mark(), ''::text, true) IS NOT NULL);
+
 CREATE FUNCTION switchbackfn_leave_requests.mark_new_partitions() RETURNS void
     LANGUAGE plpgsql
     AS $$
@@ -5190,9 +5439,14 @@ BEGIN
     WHERE p.oid >= 16384 AND CASE WHEN nspname !~ '^switchback[a-z]*_' THEN prosrc ~* '[[:<:]]xm(in|ax)[[:>:]]' END);
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.may_have_declined() RETURNS boolean
-    LANGUAGE sql STABLE
-    RETURN (NOT (current_setting('switchback.may_decline'::text, true) IS DISTINCT FROM 'on'::text));
+CREATE FUNCTION switchbackfn_leave_requests.may_have_passed_triggers() RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RETURN "switchbackfn_leave_requests".held_loads() IS NOT NULL OR "switchbackfn_leave_requests".has_unwatched_table() OR NOT current_setting('track_counts')::boolean
+      OR "switchbackfn_leave_requests".has_changed_rows('pg_class'::regclass) OR "switchbackfn_leave_requests".has_changed_rows('pg_trigger'::regclass)
+      OR "switchbackfn_leave_requests".has_changed_rows('pg_inherits'::regclass);
+END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.may_have_written_others() RETURNS boolean
     LANGUAGE plpgsql
@@ -5229,6 +5483,14 @@ CREATE FUNCTION switchbackfn_leave_requests.may_replace() RETURNS boolean
     AS $$
   SELECT (SELECT shape FROM "switchback_leave_requests".state) = "switchbackfn_leave_requests".shape() AND NOT EXISTS (SELECT FROM "switchbackfn_leave_requests".triggered_tables())
 $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.may_rest_on_others(_link integer) RETURNS boolean
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN CASE WHEN 1 > 1 AND "switchbackfn_leave_requests".keys_of_others(_link, NULL, 1) <> '{}'
+              THEN "switchbackfn_leave_requests".has_rule_across_links(NULL, false) ELSE false END;
+END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.may_store(_acting name) RETURNS boolean
     LANGUAGE plpgsql SECURITY DEFINER
@@ -5377,7 +5639,7 @@ END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.new_gate_name() RETURNS text
     LANGUAGE sql
-    RETURN quote_ident((('switchbackgate_leave_requests_'::text || CASE current_setting('synchronous_standby_names'::text) WHEN ''::text THEN '0'::text ELSE '8'::text END) || "left"((gen_random_uuid())::text, 6)));
+    RETURN quote_ident(('switchbackgate_leave_requests_'::text || "left"((gen_random_uuid())::text, 7)));
 
 CREATE FUNCTION switchbackfn_leave_requests.next_batch(_batches refcursor) RETURNS switchbackfn_leave_requests.key[]
     LANGUAGE plpgsql STRICT
@@ -5439,62 +5701,6 @@ BEGIN
   PERFORM "switchbackfn_leave_requests".require_none_shared() WHERE false AND true AND NOT false;
   PERFORM "switchbackfn_leave_requests".note_sequences(_link, ARRAY(SELECT CASE WHEN name <> ALL (handed) THEN start END FROM "switchbackfn_leave_requests".blocks(), "switchbackfn_leave_requests".handed() ORDER BY n))
   WHERE false;
-END $$;
-
-CREATE FUNCTION switchbackfn_leave_requests.note_caught_up(_link integer, _range integer, _basis text, _from text[], _ends text[], _parcel switchbackfn_leave_requests.parcel) RETURNS boolean
-    LANGUAGE plpgsql
-    SET search_path TO '$user', 'public', 'pg_temp'
-    SET "TimeZone" TO 'UTC'
-    SET "DateStyle" TO 'ISO, YMD'
-    SET "IntervalStyle" TO 'postgres'
-    SET extra_float_digits TO '1'
-    SET bytea_output TO 'hex'
-    SET work_mem TO '32MB'
-    SET enable_seqscan TO 'off'
-    SET enable_bitmapscan TO 'off'
-    SET jit TO 'off'
-    SET max_parallel_workers_per_gather TO '0'
-    SET plan_cache_mode TO 'force_generic_plan'
-    SET standard_conforming_strings TO 'on'
-    SET array_nulls TO 'on'
-    SET transform_null_equals TO 'off'
-    SET quote_all_identifiers TO 'off'
-    SET xmloption TO 'content'
-    SET lc_monetary TO 'C'
-    SET lock_timeout TO '200ms'
-    AS $$
-#variable_conflict use_column
-DECLARE
-  _after "switchbackfn_leave_requests".key := "switchbackfn_leave_requests".key_of(_from);
-  _upto "switchbackfn_leave_requests".key := "switchbackfn_leave_requests".key_of(_ends);
-  _ignored text := pg_advisory_xact_lock_shared(1398227457, 1038803020)::text || "switchbackfn_leave_requests".require_same_amendment(_parcel.stamps::bigint[])::text;
-  _id integer := _range;
-  _passed integer := 0;
-BEGIN
-  PERFORM "switchbackfn_leave_requests".enter_as_mirror(_link, _parcel.stamps::bigint[]), set_config('synchronous_commit', 'off', true);
-  PERFORM FROM "switchbackmv_leave_requests".ranges WHERE link = _link AND id = _range AND loaded_under = "switchbackfn_leave_requests".with_amendment(_basis)
-    AND NOT copied AND coalesce(copied_to, after) IS NOT DISTINCT FROM _from FOR UPDATE;
-  IF NOT FOUND THEN
-    RETURN false;
-  ELSIF _parcel.unfit IS NOT NULL OR EXISTS (SELECT FROM "switchbackfn_leave_requests".outdated_keys(_link, _from, _ends, _parcel)) THEN
-    UPDATE "switchbackmv_leave_requests".ranges SET loaded_under = NULL WHERE link = _link AND id = _range;
-    RETURN false;
-  END IF;
-  -- Only if the range is still where the chunk found it.
-  UPDATE "switchbackmv_leave_requests".ranges
-  SET copied_to = _ends, copied = _ends IS NOT DISTINCT FROM upto,
-      copied_records = copied_records + _passed 
-  WHERE link = _link AND id = _id AND NOT copied AND coalesce(copied_to, after) IS NOT DISTINCT FROM _from;
-  UPDATE "switchbackmv_leave_requests".ranges SET verified_to = _ends, verified = copied, verified_records = CASE WHEN _ends = loaded_to THEN copied_records ELSE 0 END
-  WHERE link = _link AND id = _range AND agreed_in = "switchbackfn_leave_requests".present_round(_link) AND coalesce(verified_to, after) IS NOT DISTINCT FROM _from;
-  WITH taken AS (DELETE FROM "switchbackmv_leave_requests".preloaded WHERE ctid = ANY (ARRAY(-- One branch for each mix of finite and infinite bounds, because an OR would keep the index from being used.
-(SELECT t.ctid FROM "switchbackmv_leave_requests".preloaded t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."k1", t."k2") > (_after."k1", _after."k2") AND (t."k1", t."k2") <= (_upto."k1", _upto."k2")  AND link = _link)
-UNION ALL (SELECT t.ctid FROM "switchbackmv_leave_requests".preloaded t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."k1", t."k2") > (_after."k1", _after."k2")  AND link = _link)
-UNION ALL (SELECT t.ctid FROM "switchbackmv_leave_requests".preloaded t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."k1", t."k2") <= (_upto."k1", _upto."k2")  AND link = _link)
-UNION ALL (SELECT t.ctid FROM "switchbackmv_leave_requests".preloaded t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL  AND link = _link))) RETURNING *)
-  INSERT INTO "switchback_leave_requests".versions SELECT k."k1", k."k2", epoch, counter, 0 FROM taken k
-  WHERE NOT EXISTS (SELECT FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) ON CONFLICT DO NOTHING;
-  RETURN true;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.note_changed(_link integer, _keys switchbackfn_leave_requests.key[]) RETURNS void
@@ -5665,7 +5871,7 @@ CREATE FUNCTION switchbackfn_leave_requests.note_offer(_link integer, _offer tex
     SET lock_timeout TO '2s'
     AS $$
 BEGIN
-  PERFORM pg_advisory_xact_lock_shared(1398227457, 1038803020), "switchbackfn_leave_requests".note_sequences(_link, (_offer::"switchbackfn_leave_requests".offer).report);
+  PERFORM "switchback_leave_requests".share_structure(), "switchbackfn_leave_requests".note_sequences(_link, (_offer::"switchbackfn_leave_requests".offer).report);
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.note_port_writer() RETURNS void
@@ -5709,6 +5915,15 @@ BEGIN
       xid = excluded.xid
     WHERE (t.epoch, t.counter) < (excluded.epoch, excluded.counter);
   END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.note_ready_to_contract(_link integer) RETURNS SETOF integer
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  PERFORM "switchback_leave_requests".share_structure();
+  INSERT INTO "switchbackfn_leave_requests".ready_to_contract VALUES (_link) ON CONFLICT DO NOTHING;
+  RETURN QUERY SELECT link FROM "switchbackmv_leave_requests".fences WHERE NOT alone EXCEPT TABLE "switchbackfn_leave_requests".ready_to_contract ORDER BY 1;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.note_record(_names text[], _types text[]) RETURNS void
@@ -5920,7 +6135,7 @@ DECLARE
   _id integer := _range;
   _passed integer := _size;
 BEGIN
-  PERFORM set_config('synchronous_commit', 'off', true), pg_advisory_xact_lock_shared(1398227457, 1038803020), "switchbackfn_leave_requests".require_valid(_link);
+  PERFORM set_config('synchronous_commit', 'off', true), "switchback_leave_requests".share_structure(), "switchbackfn_leave_requests".require_valid(_link);
   PERFORM FROM "switchbackmv_leave_requests".ranges WHERE link = _link AND id = _range FOR UPDATE;
   -- Only if the range is still where the chunk found it.
   UPDATE "switchbackmv_leave_requests".ranges
@@ -6013,7 +6228,7 @@ CREATE FUNCTION switchbackfn_leave_requests.writer_today() RETURNS text
 
 CREATE FUNCTION switchbackfn_leave_requests.note_writer() RETURNS boolean
     LANGUAGE sql
-    RETURN CASE WHEN switchbackfn_leave_requests.is_port() THEN ((current_setting('switchback.told_of_index_1038803020'::text, true) = 'on'::text) OR (to_regnamespace('"switchbackix_leave_requests"'::text) IS NULL) OR switchbackfn_leave_requests.tell_port_of_index()) ELSE ((current_setting('switchback.recorded_1038803020'::text, true) = switchbackfn_leave_requests.writer_today()) OR switchbackfn_leave_requests.is_agent() OR switchbackfn_leave_requests.is_wrapper() OR switchbackfn_leave_requests.record_direct_writer()) END;
+    RETURN CASE WHEN switchbackfn_leave_requests.claims_port() THEN ((current_setting('switchback.told_of_index_1038803020'::text, true) = 'on'::text) OR (to_regnamespace('"switchbackix_leave_requests"'::text) IS NULL) OR switchbackfn_leave_requests.tell_port_of_index()) ELSE ((current_setting('switchback.recorded_1038803020'::text, true) = switchbackfn_leave_requests.writer_today()) OR switchbackfn_leave_requests.is_agent() OR switchbackfn_leave_requests.record_direct_writer()) END;
 
 CREATE FUNCTION switchbackfn_leave_requests.note_written_alone() RETURNS void
     LANGUAGE plpgsql
@@ -6078,7 +6293,7 @@ CREATE FUNCTION switchbackfn_leave_requests.offer_ceilings(_link integer) RETURN
     SET lock_timeout TO '500ms'
     AS $$
 DECLARE
-  _ignored text := pg_advisory_xact_lock_shared(1398227457, 1038803020);
+  _ignored text := "switchback_leave_requests".share_structure();
   _held "switchbackmv_leave_requests".drawing := (SELECT d FROM "switchbackmv_leave_requests".drawing d);
   _places bigint[];
 BEGIN
@@ -6156,14 +6371,14 @@ CREATE FUNCTION switchbackfn_leave_requests.open_backlog(_link integer, OUT stam
 DECLARE
   _backlog refcursor := 'switchback_backlog';
 BEGIN
-  PERFORM pg_advisory_xact_lock_shared(1398227457, 1038803020), "switchbackfn_leave_requests".require_valid(_link);
+  PERFORM "switchback_leave_requests".share_structure(), "switchbackfn_leave_requests".require_valid(_link);
   -- Each row counts as one record of the link's. So each parcelful of riders goes with one of those, which is sent again.
   OPEN _backlog SCROLL FOR
     WITH own AS (SELECT ROW(k.*)::"switchbackfn_leave_requests".key AS key
                  FROM (SELECT DISTINCT k1, k2 FROM "switchbackmv_leave_requests".outbox WHERE link = _link ORDER BY k1, k2) k)
     SELECT key, NULL::"switchbackfn_leave_requests".key[] AS riders FROM own
     UNION ALL
-    SELECT (SELECT key FROM own LIMIT 1), "switchbackfn_leave_requests".backlog_of_others(_link) WHERE "switchbackfn_leave_requests".spans_links(_link, '0');
+    SELECT (SELECT key FROM own LIMIT 1), "switchbackfn_leave_requests".backlog_of_others(_link) WHERE "switchbackfn_leave_requests".spans_links(_link, '0') OR "switchbackfn_leave_requests".may_rest_on_others(_link);
   SELECT "switchbackfn_leave_requests".stamp_of(_link), pg_current_snapshot() INTO stamp, snapshot;
 END $$;
 
@@ -6182,7 +6397,7 @@ BEGIN
   END IF;
   _fit := ARRAY(SELECT link FROM unnest(_fit) link WHERE false OR "switchbackfn_leave_requests".holds_every_record(link));
   -- Its keys and unique rules span the links. They would refuse what another is still sending, or pass a write that clashes with it.
-  IF _occasion = 'READMIT' OR _occasion = 'CONTRACT' AND EXISTS (TABLE "switchbackfn_leave_requests".late_keys) THEN
+  IF _occasion <> 'HANDOFF' THEN
     PERFORM "switchbackfn_leave_requests".refuse_for_other_links() FROM "switchbackmv_leave_requests".links WHERE doubt AND link <> ANY (_fit);
   END IF;
   IF _occasion = 'CONTRACT' AND NOT _fit @> _links THEN
@@ -6205,6 +6420,8 @@ BEGIN
   -- The old store may be behind by then, so it must never be the mirror again.
   IF _occasion = 'CONTRACT' THEN
     PERFORM "switchbackfn_leave_requests".serve_alone(link, _epochs[link * 16 + 1]) FROM unnest(_opened) link;
+    -- The other links' sessions seal until the last one is alone.
+    PERFORM "switchbackfn_leave_requests".turn_gate();
   ELSIF false THEN
     UPDATE "switchbackmv_leave_requests".refreshes SET unsure = false WHERE unsure;
   END IF;
@@ -6225,45 +6442,6 @@ BEGIN
     SELECT format('%I', n.nspname) FROM pg_proc p JOIN pg_namespace n ON n.oid = p.pronamespace, pg_namespace own
     WHERE p.proname = 'other_moves' AND starts_with(n.nspname, 'switchbackfn_')
       AND own.oid = '"switchbackfn_leave_requests"'::regnamespace AND n.oid <> own.oid AND n.nspowner = own.nspowner;
-END $$;
-
-CREATE FUNCTION switchbackfn_leave_requests.outdated_keys(_link integer, _from text[], _ends text[], _parcel switchbackfn_leave_requests.parcel) RETURNS SETOF text[]
-    LANGUAGE plpgsql STABLE
-    SET search_path TO '$user', 'public', 'pg_temp'
-    SET "TimeZone" TO 'UTC'
-    SET "DateStyle" TO 'ISO, YMD'
-    SET "IntervalStyle" TO 'postgres'
-    SET extra_float_digits TO '1'
-    SET bytea_output TO 'hex'
-    SET work_mem TO '32MB'
-    SET enable_seqscan TO 'off'
-    SET enable_bitmapscan TO 'off'
-    SET jit TO 'off'
-    SET max_parallel_workers_per_gather TO '0'
-    SET plan_cache_mode TO 'force_generic_plan'
-    SET standard_conforming_strings TO 'on'
-    SET array_nulls TO 'on'
-    SET transform_null_equals TO 'off'
-    SET quote_all_identifiers TO 'off'
-    SET xmloption TO 'content'
-    SET lc_monetary TO 'C'
-    SET lock_timeout TO '2s'
-    AS $$
-#variable_conflict use_column
-DECLARE
-  _after "switchbackfn_leave_requests".key := "switchbackfn_leave_requests".key_of(_from);
-  _upto "switchbackfn_leave_requests".key := "switchbackfn_leave_requests".key_of(_ends);
-BEGIN
-  RETURN QUERY
-    WITH sent AS (SELECT * FROM unnest(_parcel.keys::"switchbackfn_leave_requests".key[], _parcel.epochs::bigint[], _parcel.counters::bigint[]) k(k1, k2, epoch, counter)
-WHERE (0 * 1 + 0 / 1)::integer = _link), loaded AS (SELECT k1, k2, epoch, counter FROM (-- One branch for each mix of finite and infinite bounds, because an OR would keep the index from being used.
-(SELECT t.* FROM "switchbackmv_leave_requests".preloaded t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."k1", t."k2") > (_after."k1", _after."k2") AND (t."k1", t."k2") <= (_upto."k1", _upto."k2")  AND link = _link)
-UNION ALL (SELECT t.* FROM "switchbackmv_leave_requests".preloaded t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."k1", t."k2") > (_after."k1", _after."k2")  AND link = _link)
-UNION ALL (SELECT t.* FROM "switchbackmv_leave_requests".preloaded t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."k1", t."k2") <= (_upto."k1", _upto."k2")  AND link = _link)
-UNION ALL (SELECT t.* FROM "switchbackmv_leave_requests".preloaded t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL  AND link = _link)) p)
-    SELECT "switchbackfn_leave_requests".parts_of(ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key)
-    FROM (SELECT DISTINCT k1, k2 FROM ((TABLE sent EXCEPT TABLE loaded) UNION ALL (TABLE loaded EXCEPT TABLE sent)) d) k
-    WHERE NOT EXISTS (SELECT FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0);
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.outwait_readmit(_slices integer[]) RETURNS boolean
@@ -6526,14 +6704,12 @@ CREATE FUNCTION switchbackfn_leave_requests.pack_landed(_link integer, _run bigi
     SET lock_timeout TO '2s'
     AS $$
 DECLARE
-  _ignored text := pg_advisory_xact_lock_shared(1398227457, 1038803020);
+  _ignored text := "switchback_leave_requests".share_structure();
   _keys "switchbackfn_leave_requests".key[] := (SELECT keys FROM "switchbackmv_leave_requests".decisions JOIN "switchbackmv_leave_requests".journal USING (link, place)
                           WHERE link = _link AND run = _run AND xid = _xid);
 BEGIN
   IF _keys IS NULL THEN
     RAISE SQLSTATE 'SB503' USING MESSAGE = 'the old store no longer knows of that transaction';
-  ELSIF _keys = '{}' THEN
-    RAISE check_violation USING MESSAGE = 'it came in parts, and only a readmit can bring it back';
   END IF;
   RETURN "switchbackfn_leave_requests".pack(_link, _keys, NULL);
 END $$;
@@ -6665,12 +6841,12 @@ BEGIN
   RETURN _parcel;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.parcel_of_chunk(_link integer, _after switchbackfn_leave_requests.key, _upto switchbackfn_leave_requests.key, _alone boolean DEFAULT false, OUT parcel switchbackfn_leave_requests.parcel) RETURNS switchbackfn_leave_requests.parcel
+CREATE FUNCTION switchbackfn_leave_requests.parcel_of_chunk(_link integer, _after switchbackfn_leave_requests.key, _upto switchbackfn_leave_requests.key, OUT parcel switchbackfn_leave_requests.parcel) RETURNS switchbackfn_leave_requests.parcel
     LANGUAGE plpgsql STABLE
     AS $$
 #variable_conflict use_column
 DECLARE
-  _stamps bigint[] := ARRAY(SELECT stamp FROM "switchbackfn_leave_requests".valid_fences WHERE link = _link AND authority AND alone = _alone ORDER BY bucket);
+  _stamps bigint[] := ARRAY(SELECT stamp FROM "switchbackfn_leave_requests".valid_fences WHERE link = _link AND authority AND NOT alone ORDER BY bucket);
 BEGIN
   IF cardinality(_stamps) = 16 THEN
     SELECT 0, _stamps || "switchbackfn_leave_requests".amendment()::bigint, coalesce(array_agg(key), '{}'), array_agg(epoch), array_agg(counter)
@@ -6961,13 +7137,12 @@ CREATE FUNCTION switchbackfn_leave_requests.places(_exact boolean) RETURNS bigin
     SET lock_timeout TO '20ms'
     AS $$
 DECLARE
-  -- After a deploy the other store may have another list of them.
-  _idle text[] := CASE WHEN EXISTS (TABLE "switchbackmv_leave_requests".offered_deploy) THEN ARRAY['public.leave_requests_id_seq']::text[] WHEN "switchbackfn_leave_requests".draws() THEN '{}' ELSE "switchbackfn_leave_requests".handed() END;
+  _idle text[] := CASE WHEN "switchbackfn_leave_requests".draws() THEN '{}' ELSE "switchbackfn_leave_requests".handed() END;
   _altered oid[] := '{}';
 BEGIN
   LOOP
     BEGIN
-      RETURN ARRAY(SELECT CASE WHEN name = ANY (_idle) THEN NULL WHEN name::regclass = ANY (_altered) THEN NULL
+      RETURN ARRAY(SELECT CASE WHEN name = ANY (_idle) OR name::regclass = ANY (_altered) THEN NULL
                                WHEN _exact THEN "switchbackfn_leave_requests".place_of(name::regclass) ELSE pg_sequence_last_value(name::regclass) END
                    FROM unnest(ARRAY['public.leave_requests_id_seq']::text[]) name);
     EXCEPTION WHEN lock_not_available THEN
@@ -7002,7 +7177,7 @@ CREATE FUNCTION switchbackfn_leave_requests.plain_digests(_links integer[], _fro
     SET enable_sort TO 'off'
     AS $$
 DECLARE
-  _ignored text := pg_advisory_xact_lock_shared(1398227457, 1038803020);
+  _ignored text := "switchback_leave_requests".share_structure();
   _after "switchbackfn_leave_requests".key := "switchbackfn_leave_requests".key_of(_from);
   _ends text[] := _range_end;
 BEGIN
@@ -7068,7 +7243,7 @@ BEGIN
   RETURN NULL;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.preload_in(_link integer, _range integer, _readmit bigint, _basis text, _from text[], _ends text[], _parcel switchbackfn_leave_requests.parcel, _columns switchbackfn_leave_requests.column_values[], _digest bigint) RETURNS boolean
+CREATE FUNCTION switchbackfn_leave_requests.post_rows_of(_table regclass, _moving text, _has_come boolean) RETURNS void
     LANGUAGE plpgsql
     SET search_path TO '$user', 'public', 'pg_temp'
     SET "TimeZone" TO 'UTC'
@@ -7088,53 +7263,48 @@ CREATE FUNCTION switchbackfn_leave_requests.preload_in(_link integer, _range int
     SET quote_all_identifiers TO 'off'
     SET xmloption TO 'content'
     SET lc_monetary TO 'C'
-    SET lock_timeout TO '200ms'
-    AS $$
-#variable_conflict use_column
+    AS $_$
 DECLARE
-  _after "switchbackfn_leave_requests".key := "switchbackfn_leave_requests".key_of(_from);
-  _upto "switchbackfn_leave_requests".key := "switchbackfn_leave_requests".key_of(_ends);
-  _ignored text := pg_advisory_xact_lock_shared(1398227457, 1038803020)::text || "switchbackfn_leave_requests".require_same_amendment(_parcel.stamps::bigint[])::text;
-  _round text := "switchbackfn_leave_requests".present_round(_link);
-  _before "switchbackmv_leave_requests".ranges;
-  _context text;
+  _source text := CASE WHEN has_table_privilege(_table, 'SELECT') AND NOT row_security_active(_table) THEN _table::text ELSE _moving END;
+  _are_many boolean;
 BEGIN
-  PERFORM "switchbackfn_leave_requests".enter_as_mirror(_link, array_fill(_readmit, ARRAY[16])), set_config('synchronous_commit', 'off', true);
-  SELECT * INTO _before FROM "switchbackmv_leave_requests".ranges
-  WHERE link = _link AND id = _range AND NOT loaded AND NOT copied AND copied_to IS NULL AND coalesce(loaded_to, after) IS NOT DISTINCT FROM _from FOR UPDATE;
-  IF NOT FOUND THEN
-    RETURN false;
-  ELSIF _parcel.unfit IS NOT NULL OR _parcel.records <> "switchbackfn_leave_requests".plain_form()
-        OR _before.loaded_to IS NOT NULL AND _before.loaded_under IS DISTINCT FROM "switchbackfn_leave_requests".with_amendment(_basis) THEN
-    RAISE data_exception USING MESSAGE = 'switchback: the tables have changed under the preload';
+  IF _has_come THEN
+    EXECUTE format('SELECT EXISTS (SELECT FROM %s WHERE tableoid = $1 OFFSET 500)', _source) INTO _are_many USING _table;
+    PERFORM "switchbackfn_leave_requests".refuse_untriggered(format('%s comes with over 500 rows', _table),
+      'Add the partition empty, and fill it once it has been carried, in about a minute. Or attach it directly on the old store.')
+    WHERE _are_many;
   END IF;
+  EXECUTE format(
+    'SELECT count(*) FROM (
+       SELECT %1$s.capture(array_agg(key)) FROM (
+         SELECT key, row_number() OVER () AS n FROM (SELECT DISTINCT ROW(%2$s)::%1$s.key AS key FROM %3$s t WHERE t.tableoid = $1 AND (%2$s) IS NOT NULL) k) numbered
+       GROUP BY n / 500) posted',
+    '"switchbackfn_leave_requests"', (SELECT parts FROM "switchbackfn_leave_requests".record_keys WHERE relation = _moving), _source)
+  USING _table;
+END $_$;
 
-  -- The hold point of copy_in.
-  PERFORM set_config('lock_timeout', '1min', true), pg_advisory_xact_lock_shared(1398227458, 1038803020), set_config('lock_timeout', '200ms', true);
-  BEGIN
-    PERFORM set_config('switchback.storing', '0', true), "switchbackfn_leave_requests".insert_columns(_link, _columns, '{}');
-    PERFORM set_config('switchback.storing', '', true);
-    SET CONSTRAINTS ALL IMMEDIATE;
-  EXCEPTION WHEN OTHERS OR query_canceled OR assert_failure THEN
-    GET STACKED DIAGNOSTICS _context = PG_EXCEPTION_CONTEXT;
-    IF "switchbackfn_leave_requests".reason_to_refuse(SQLSTATE, SQLERRM, _context) IS NULL THEN
-      RAISE;
+CREATE FUNCTION switchbackfn_leave_requests.post_untriggered_rows() RETURNS void
+    LANGUAGE plpgsql
+    SET jit TO 'off'
+    AS $$
+DECLARE
+  _table record;
+BEGIN
+  FOR _table IN
+    WITH held AS MATERIALIZED (SELECT relation AS id FROM pg_lock_status() WHERE pid = pg_backend_pid() AND mode = 'AccessExclusiveLock')
+    SELECT id::regclass, relation, (SELECT "switchbackfn_leave_requests".is_own_row(xmin) FROM pg_attribute WHERE (attrelid, attnum) = (id, -1)) AS is_new, has_come
+    FROM "switchbackfn_leave_requests".moving_family,
+      LATERAL (SELECT relispartition AND EXISTS (SELECT FROM pg_inherits WHERE inhrelid = ANY (trim_array(line, 1)) AND "switchbackfn_leave_requests".is_own_row(xmin))) c(has_come)
+    WHERE relkind = 'r' AND id IN (TABLE held) AND CASE
+      WHEN has_come THEN NOT "switchbackfn_leave_requests".was_born_watched(line)
+      WHEN relfilenode <> id AND relfilenode IN (TABLE held) AND (relispartition OR cardinality(line) = 1) THEN EXISTS (
+        SELECT FROM pg_attribute WHERE attrelid = id AND attnum > 0 AND NOT attisdropped AND attgenerated = '' AND "switchbackfn_leave_requests".is_own_row(xmin)) END
+  LOOP
+    IF NOT _table.is_new AND current_setting('transaction_isolation') NOT LIKE 'read%committed' AND pg_relation_size(_table.id) > 0 THEN
+      PERFORM "switchbackfn_leave_requests".refuse_untriggered(format('this transaction''s snapshot may not show every row of %s', _table.id), 'Run it at READ COMMITTED.');
     END IF;
-    RAISE data_exception USING MESSAGE = 'switchback: the chunk does not fit as a whole, and is left to the copy';
-  END;
-  INSERT INTO "switchbackmv_leave_requests".preloaded SELECT _link, * FROM (SELECT * FROM unnest(_parcel.keys::"switchbackfn_leave_requests".key[], _parcel.epochs::bigint[], _parcel.counters::bigint[]) k(k1, k2, epoch, counter)
-WHERE (0 * 1 + 0 / 1)::integer = _link) v;
-  UPDATE "switchbackmv_leave_requests".ranges
-  SET loaded_to = _ends, loaded = _ends = upto, loaded_under = "switchbackfn_leave_requests".with_amendment(_basis), copied_records = copied_records + _parcel.size,
-      agreed_in = CASE WHEN (loaded_to IS NULL OR agreed_in = _round)
-                        AND _digest = (SELECT digest FROM "switchbackfn_leave_requests".plain_digests(ARRAY[_link], _from, _ends, 0)) THEN _round END
-  WHERE link = _link AND id = _range;
-
-  PERFORM "switchbackfn_leave_requests".lock_link(_link);
-  IF "switchbackfn_leave_requests".versions_between(_link, _after, _upto) <> '{}' THEN
-    RAISE data_exception USING MESSAGE = 'switchback: a newer record has landed in the chunk';
-  END IF;
-  RETURN true;
+    PERFORM "switchbackfn_leave_requests".post_rows_of(_table.id, _table.relation, _table.has_come);
+  END LOOP;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.prepared(_link integer) RETURNS TABLE(gid text, owner name, run bigint, xid bigint, millis bigint, is_orphan boolean)
@@ -7163,13 +7333,6 @@ CREATE FUNCTION switchbackfn_leave_requests.prepared_name(_link integer, _run bi
     AS $$
   SELECT concat('switchback:leave_requests:', _link, ':', pg_backend_pid(), ':', _run, ':', _xid, ':', _hold_millis)
 $$;
-
-CREATE FUNCTION switchbackfn_leave_requests.present_round(_link integer) RETURNS text
-    LANGUAGE plpgsql STABLE
-    AS $$
-BEGIN
-  RETURN (SELECT concat_ws(' ', round, readmit, round_fingerprint) FROM "switchbackmv_leave_requests".links WHERE link = _link AND round > 0);
-END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.printed(_id oid, _holder text) RETURNS text
     LANGUAGE plpgsql STABLE
@@ -7265,7 +7428,9 @@ BEGIN
     _ignored := "switchbackfn_leave_requests".store_watched(_keys, _records, _replace, _cascades, _tied);
   END IF;
   _ignored := set_config('switchback.updated_1038803020', '', true);
-  _ignored := "switchbackfn_leave_requests".require_no_more_deletes(_deletes);
+  IF (CASE WHEN _rekeyed THEN "switchbackfn_leave_requests".noticed_deletes() END) <> _deletes THEN
+    RAISE restrict_violation USING MESSAGE = 'it changes a row''s key, which a trigger that stays, or a column that the move lacks, would take for a delete';
+  END IF;
   _ignored := "switchbackfn_leave_requests".fire_now('ALL');
   _ignored := concat(set_config('switchback.keys_being_put_1038803020', '', true), CASE WHEN _parks THEN set_config('switchback.parking_1038803020', '', true) END);
   _ignored := "switchbackfn_leave_requests".require_same(_keys, _records, "switchbackfn_leave_requests".load_old(_keys));
@@ -7444,7 +7609,7 @@ BEGIN
   IF EXISTS (SELECT FROM "switchbackfn_leave_requests".valid_fences WHERE epoch < _epochs[1]) THEN
     PERFORM "switchbackfn_leave_requests".try_gate();
   END IF;
-  PERFORM pg_advisory_xact_lock(1398227460, 1038803020), pg_advisory_xact_lock(1398227456, 1038803020);
+  PERFORM "switchback_leave_requests".lock_carrier(), "switchback_leave_requests".lock_fence();
   UPDATE "switchback_leave_requests".boot SET admitted = true WHERE token = _boot AND started_at = pg_postmaster_start_time() AND NOT admitted;
   UPDATE "switchback_leave_requests".fences SET epoch = _epochs[slice + 1], authority = _authorities[slice + 1] WHERE epoch < _epochs[slice + 1];
   UPDATE "switchbackmv_leave_requests".fences
@@ -7582,7 +7747,7 @@ CREATE FUNCTION switchbackfn_leave_requests.read(_parts text[], _epochs bigint[]
 #variable_conflict use_column
 DECLARE
   _keys "switchbackfn_leave_requests".key[] := "switchbackfn_leave_requests".keys_of(_parts);
-  _ignored text := pg_advisory_xact_lock_shared(1398227457, 1038803020);
+  _ignored text := "switchback_leave_requests".share_structure();
   _fences bigint[] := "switchbackfn_leave_requests".epochs();
 BEGIN
   PERFORM "switchbackfn_leave_requests".require_no_rewrite(ARRAY['public.leave_requests', '"switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"']::text[]) FROM (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)" WHERE false) locked LIMIT 0;
@@ -7947,7 +8112,7 @@ DECLARE
   _pinned text := CASE WHEN ARRAY[pg_catalog.current_setting('search_path'), pg_catalog.current_setting('timezone'), pg_catalog.current_setting('datestyle'), pg_catalog.current_setting('intervalstyle'), pg_catalog.current_setting('extra_float_digits'), pg_catalog.current_setting('bytea_output'), pg_catalog.current_setting('plan_cache_mode'), pg_catalog.current_setting('standard_conforming_strings'), pg_catalog.current_setting('array_nulls'), pg_catalog.current_setting('transform_null_equals'), pg_catalog.current_setting('quote_all_identifiers'), pg_catalog.current_setting('xmloption'), pg_catalog.current_setting('lock_timeout')] OPERATOR(pg_catalog.<>) ARRAY[("switchbackfn_leave_requests".pinned_settings())[1], ("switchbackfn_leave_requests".pinned_settings())[2], ("switchbackfn_leave_requests".pinned_settings())[3], ("switchbackfn_leave_requests".pinned_settings())[4], ("switchbackfn_leave_requests".pinned_settings())[5], ("switchbackfn_leave_requests".pinned_settings())[6], ("switchbackfn_leave_requests".pinned_settings())[12], ("switchbackfn_leave_requests".pinned_settings())[13], ("switchbackfn_leave_requests".pinned_settings())[14], ("switchbackfn_leave_requests".pinned_settings())[15], ("switchbackfn_leave_requests".pinned_settings())[16], ("switchbackfn_leave_requests".pinned_settings())[17], ("switchbackfn_leave_requests".pinned_settings())[18]]
      THEN "switchbackfn_leave_requests".pin_settings("switchbackfn_leave_requests".pinned_settings()) END;
   k "switchbackfn_leave_requests".key := "switchbackfn_leave_requests".one_key_of(_parts);
-  _ignored text := pg_advisory_xact_lock_shared(1398227457, 1038803020);
+  _ignored text := "switchback_leave_requests".share_structure();
   _answer "switchbackfn_leave_requests".answer;
   _fence bigint;
 BEGIN
@@ -8068,7 +8233,7 @@ CREATE FUNCTION switchbackfn_leave_requests.recall_deletes(_link integer, _epoch
 DECLARE
   _recalled "switchbackfn_leave_requests".key[];
 BEGIN
-  PERFORM pg_advisory_xact_lock_shared(1398227457, 1038803020), pg_advisory_xact_lock_shared(1398227460, 1038803020);
+  PERFORM "switchback_leave_requests".share_structure(), "switchback_leave_requests".share_carrier();
   PERFORM "switchbackfn_leave_requests".require_reconciling(_link, _epoch);
   -- A tombstone that is still here gets the new version too, or a late collection could take it before it is sent.
   WITH uncopied AS MATERIALIZED (
@@ -8138,8 +8303,7 @@ CREATE FUNCTION switchbackfn_leave_requests.record_run(_link integer, _epoch big
     LANGUAGE plpgsql
     AS $$
 BEGIN
-  IF _boot IS DISTINCT FROM (SELECT token FROM "switchbackfn_leave_requests".running) OR EXISTS (SELECT FROM "switchbackmv_leave_requests".fences WHERE link = _link AND epoch >= _epoch)
-     OR EXISTS (SELECT FROM "switchbackmv_leave_requests".links WHERE link = _link AND given_up_at > _epoch) THEN
+  IF _boot IS DISTINCT FROM (SELECT token FROM "switchbackfn_leave_requests".running) OR EXISTS (SELECT FROM "switchbackmv_leave_requests".fences WHERE link = _link AND epoch >= _epoch) THEN
     RETURN false;
   END IF;
   PERFORM "switchbackfn_leave_requests".doubt_refreshes(_epoch) WHERE NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".fences WHERE boot = _boot);
@@ -8284,6 +8448,15 @@ BEGIN
     HINT = 'Connect through a router''s SQL port, and end the transaction with a plain COMMIT.';
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.refuse_untriggered(_what text, _way_on text) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  -- Or this transaction's counts would go against the session's next one.
+  PERFORM pg_stat_force_next_flush();
+  RAISE feature_not_supported USING MESSAGE = format('switchback: %s, so this change would have one copy', _what), HINT = _way_on;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.refuse_value_of(_table regclass, _column name) RETURNS void
     LANGUAGE plpgsql
     AS $$
@@ -8303,7 +8476,8 @@ CREATE FUNCTION switchbackfn_leave_requests.relations_of(_tables regclass[]) RET
     LANGUAGE plpgsql STABLE
     AS $$
 DECLARE
-  _parts oid[] := _tables::oid[] || ARRAY(SELECT relid::oid FROM unnest(_tables) t(whole), pg_partition_tree(whole));
+  _parts oid[] := ARRAY(
+    WITH RECURSIVE parts(id) AS (SELECT unnest(_tables::oid[]) UNION ALL SELECT inhrelid FROM parts JOIN pg_inherits ON inhparent = id) TABLE parts);
 BEGIN
   RETURN _parts || ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = ANY (_parts));
 END $$;
@@ -8432,13 +8606,22 @@ CASE WHEN num_nulls(%1$s) > 0 THEN false WHEN record_image_eq(ROW(%1$s), ROW(con
   END LOOP;
 END $_$;
 
-CREATE FUNCTION switchbackfn_leave_requests.require_bystander(_lost_link integer, _lost_is_apart boolean) RETURNS void
+CREATE FUNCTION switchbackfn_leave_requests.require_block() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  IF "switchbackfn_leave_requests".is_port() AND current_setting('switchback.at_gate', true) IS DISTINCT FROM 'on' AND NOT "switchbackfn_leave_requests".holds_gate() THEN
+    PERFORM "switchbackfn_leave_requests".refuse_unsealed();
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.require_bystander(_lost_link integer) RETURNS void
     LANGUAGE plpgsql
     SET search_path TO 'pg_catalog', 'pg_temp'
     SET jit TO 'off'
     AS $$
 BEGIN
-  IF NOT "switchbackfn_leave_requests".is_bystander(_lost_is_apart) THEN
+  IF NOT "switchbackfn_leave_requests".is_bystander() THEN
     PERFORM setval('"switchbackmv_leave_requests"' || '.held_up', extract(epoch FROM clock_timestamp())::bigint * 1024 + _lost_link)
     WHERE NOT current_setting('transaction_read_only')::boolean;
     PERFORM pg_stat_force_next_flush(), "switchbackfn_leave_requests".refuse_for_doubt();
@@ -8564,28 +8747,6 @@ SELECT "employee_id", "id", "first_day", "days", "reason", "status", "note", "re
   END LOOP;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.require_no_action(_before switchbackfn_leave_requests.tie[], _tables regclass[], _replace boolean, _cascades text) RETURNS void
-    LANGUAGE plpgsql
-    AS $$
-DECLARE
-  _tie text;
-BEGIN
-  SELECT label INTO _tie FROM "switchbackfn_leave_requests".written_since(_before, _tables)
-  WHERE acts_on_delete AND parent_lost AND child_changed AND (_replace OR _cascades = 'never' OR _cascades = 'alone' AND parent_gained);
-  IF FOUND THEN
-    RAISE restrict_violation USING MESSAGE = format('storing it would set off the ON DELETE action of %s', _tie);
-  END IF;
-END $$;
-
-CREATE FUNCTION switchbackfn_leave_requests.require_no_deploy() RETURNS void
-    LANGUAGE plpgsql
-    AS $$
-BEGIN
-  IF EXISTS (TABLE "switchbackmv_leave_requests".offered_deploy) THEN
-    RAISE SQLSTATE 'SB503' USING MESSAGE = 'switchback: a deploy is being finished';
-  END IF;
-END $$;
-
 CREATE FUNCTION switchbackfn_leave_requests.require_no_doubt() RETURNS void
     LANGUAGE plpgsql
     AS $$
@@ -8670,15 +8831,6 @@ SELECT relation FROM "switchbackfn_leave_requests".bypassed UNION SELECT relatio
   END IF;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.require_no_more_deletes(_deletes numeric) RETURNS void
-    LANGUAGE plpgsql STRICT
-    AS $$
-BEGIN
-  IF "switchbackfn_leave_requests".noticed_deletes() <> _deletes THEN
-    RAISE restrict_violation USING MESSAGE = 'it changes a row''s key, which a trigger that stays, or a column that the move lacks, would take for a delete';
-  END IF;
-END $$;
-
 CREATE FUNCTION switchbackfn_leave_requests.require_no_orphan(_link integer) RETURNS void
     LANGUAGE plpgsql
     SET search_path TO 'pg_catalog', 'pg_temp'
@@ -8687,6 +8839,24 @@ CREATE FUNCTION switchbackfn_leave_requests.require_no_orphan(_link integer) RET
 BEGIN
   IF "switchbackfn_leave_requests".has_orphan(_link) THEN
     PERFORM "switchbackfn_leave_requests".refuse_for_doubt();
+  END IF;
+END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.require_no_partition_gone() RETURNS void
+    LANGUAGE plpgsql
+    SET jit TO 'off'
+    AS $$
+BEGIN
+  IF pg_stat_get_xact_tuples_deleted('pg_inherits'::regclass) > 0 OR NOT current_setting('track_counts')::boolean THEN
+    PERFORM "switchbackfn_leave_requests".refuse_untriggered(format('a partition has left the moving %s', relation),
+      'Delete the rows instead. Or run this directly on the old store, where it has one copy until it is carried, in about a minute.')
+    FROM (WITH held AS MATERIALIZED (SELECT * FROM pg_lock_status() WHERE pid = pg_backend_pid() AND mode = 'AccessExclusiveLock')
+          SELECT f.relation FROM "switchbackfn_leave_requests".moving_family f JOIN held ON held.relation = id
+          WHERE relkind = 'p' AND EXISTS (SELECT FROM held WHERE classid = 'pg_trigger'::regclass AND objid NOT IN (SELECT oid FROM pg_trigger))
+            -- A partitioned index and any trigger leave the same traces. But a table also takes its row type along, or now stands alone.
+            AND EXISTS (SELECT FROM held LEFT JOIN pg_class c ON c.oid = held.relation
+                        WHERE classid = 'pg_type'::regclass AND objid NOT IN (SELECT oid FROM pg_type)
+                           OR c.relkind IN ('r', 'p') AND "switchbackfn_leave_requests".is_own_row(c.xmin) AND c.oid NOT IN (SELECT id FROM "switchbackfn_leave_requests".moving_family))) f;
   END IF;
 END $$;
 
@@ -8724,7 +8894,7 @@ DECLARE
   _entry bigint;
   _xid bigint;
   _status text;
-  _beside bigint;
+  _beside integer;
   _ignored text;
 BEGIN
   FOR _number IN 1 .. CASE WHEN "switchbackfn_leave_requests".none_is_lost() THEN 0 ELSE "switchbackfn_leave_requests".in_slot(0) END LOOP
@@ -8740,7 +8910,7 @@ BEGIN
       PERFORM "switchbackfn_leave_requests".refuse_for_doubt();
     END IF;
     IF EXISTS (SELECT FROM "switchbackfn_leave_requests".valid_fences WHERE slice = "switchbackfn_leave_requests".link_in(_entry) * 16 AND NOT alone) THEN
-      _beside := CASE WHEN _beside IS NULL OR "switchbackfn_leave_requests".is_apart(_beside) THEN _entry ELSE _beside END;
+      _beside := "switchbackfn_leave_requests".link_in(_entry);
     END IF;
   END LOOP;
   IF _is_whole AND "switchbackfn_leave_requests".in_slot(0) > 8 AND NOT current_setting('transaction_read_only')::boolean
@@ -8748,7 +8918,7 @@ BEGIN
     _ignored := "switchbackfn_leave_requests".note_none_lost(_ended);
   END IF;
   IF _beside IS NOT NULL THEN
-    PERFORM "switchbackfn_leave_requests".require_bystander("switchbackfn_leave_requests".link_in(_beside), "switchbackfn_leave_requests".is_apart(_beside));
+    PERFORM "switchbackfn_leave_requests".require_bystander(_beside);
   END IF;
   IF "switchbackfn_leave_requests".gaps(_link) IS DISTINCT FROM _gaps THEN
     RAISE serialization_failure USING MESSAGE = 'switchback: it may have missed a commit that was completed late',
@@ -8865,10 +9035,14 @@ CREATE FUNCTION switchbackfn_leave_requests.require_two_copies(_changed text) RE
 BEGIN
   IF (CASE WHEN _changed IS NOT NULL THEN EXISTS (SELECT FROM "switchbackfn_leave_requests".valid_fences WHERE NOT alone) END) THEN
     RAISE feature_not_supported USING
-      MESSAGE = 'switchback: from cutover until contract the schema may not change in this way, since a rollback would lose that',
+      MESSAGE = 'switchback: from cutover until contract the schema may not change, since a rollback would lose that',
       DETAIL = format('The transaction has changed %s.', _changed),
       HINT = 'Run switchback rollback, make the change, and run amend and cutover. Or make it after contract.'
              ' To write without a trigger of your own, disable that one by its name.';
+  END IF;
+  -- Another session may have turned our triggers off.
+  IF pg_current_xact_id_if_assigned() IS NOT NULL AND "switchbackfn_leave_requests".may_have_passed_triggers() THEN
+    PERFORM "switchbackfn_leave_requests".require_watched_writes() WHERE EXISTS (SELECT FROM "switchbackfn_leave_requests".valid_fences WHERE NOT alone);
   END IF;
 END $$;
 
@@ -8954,6 +9128,49 @@ BEGIN
   END LOOP;
 END $_$;
 
+CREATE FUNCTION switchbackfn_leave_requests.require_watched_writes() RETURNS void
+    LANGUAGE plpgsql
+    SET jit TO 'off'
+    AS $$
+DECLARE
+  _table record;
+BEGIN
+  FOR _table IN
+    WITH held AS MATERIALIZED (
+      SELECT relation AS id, bool_or(mode = 'RowExclusiveLock') AS as_writer FROM pg_lock_status()
+      WHERE pid = pg_backend_pid() AND mode NOT IN ('AccessShareLock', 'RowShareLock') GROUP BY 1),
+    family AS MATERIALIZED (SELECT f.*, as_writer FROM "switchbackfn_leave_requests".moving_family f JOIN held USING (id))
+    SELECT id::regclass, relation, cardinality(line) = 1 AS has_the_name, relispartition, "switchbackfn_leave_requests".is_watched(id) AS is_watched,
+           "switchbackfn_leave_requests".is_own_row(written_by) AS is_altered, line,
+           relispartition AND relfilenode NOT IN (0, id) AND relfilenode NOT IN (SELECT h.id FROM held h WHERE h.id IS NOT NULL)
+             AND NOT EXISTS (SELECT FROM pg_trigger WHERE (tgrelid, tgname) = (id, 'switchback_truncate')) AS may_be_emptied,
+           as_writer AND (NOT current_setting('track_counts')::boolean
+                          OR EXISTS (SELECT FROM family leaf WHERE f.id = ANY (leaf.line) AND "switchbackfn_leave_requests".has_changed_rows(leaf.id))) AS is_written,
+           EXISTS (SELECT FROM pg_inherits WHERE inhrelid = ANY (trim_array(line, 1)) AND "switchbackfn_leave_requests".is_own_row(xmin)) AS has_come,
+           EXISTS (SELECT FROM pg_trigger WHERE tgrelid = id AND tgname ~ '^switchback_(?!newcomer_)' AND "switchbackfn_leave_requests".is_own_row(xmin)) AS is_switched
+    FROM family f
+  LOOP
+    IF NOT _table.has_the_name AND NOT _table.relispartition THEN
+      PERFORM "switchbackfn_leave_requests".refuse_untriggered(format('%s inherits from the moving %s', _table.id, _table.relation),
+                                         'Make it a table of its own until contract.')
+      WHERE NOT _table.is_watched AND (_table.has_come OR _table.is_written OR _table.is_altered);
+    ELSIF _table.has_the_name AND (_table.is_altered OR _table.is_written) AND (
+      "switchbackfn_leave_requests".capture_mark(_table.id) IS NULL OR EXISTS (
+        SELECT FROM "switchback_leave_requests".trigger_marks
+        WHERE relation <> _table.relation AND split_part(mark, ' ', 1) = split_part("switchbackfn_leave_requests".capture_mark(_table.id), ' ', 1)))
+    THEN
+      PERFORM "switchbackfn_leave_requests".refuse_untriggered(format('another table has taken the name of the moving %s', _table.relation),
+                                         'Replace the rows and keep the table. Or run rollback --all first, and start again afterwards.');
+    ELSIF (CASE WHEN NOT _table.is_watched THEN _table.is_switched OR _table.is_written OR _table.is_altered
+                ELSE _table.is_switched AND (_table.is_written OR _table.is_altered) AND NOT _table.has_come END) THEN
+      PERFORM "switchbackfn_leave_requests".refuse_untriggered(format('our triggers on %s have been turned off or on', _table.id),
+        'To write without a trigger of your own, disable that one by its name. If ours are off, enable them in a transaction of its own.');
+    ELSIF (CASE WHEN _table.may_be_emptied AND _table.is_altered THEN NOT _table.has_come OR "switchbackfn_leave_requests".was_born_watched(_table.line) END) THEN
+      PERFORM "switchbackfn_leave_requests".refuse_untriggered(format('the new partition %s was truncated before it had our triggers', _table.id), 'Use DELETE.');
+    END IF;
+  END LOOP;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.resend(_parts text[]) RETURNS void
     LANGUAGE plpgsql
     SET search_path TO '$user', 'public', 'pg_temp'
@@ -8979,7 +9196,7 @@ CREATE FUNCTION switchbackfn_leave_requests.resend(_parts text[]) RETURNS void
 DECLARE
   _keys "switchbackfn_leave_requests".key[];
 BEGIN
-  PERFORM pg_advisory_xact_lock_shared(1398227457, 1038803020), pg_advisory_xact_lock_shared(1398227460, 1038803020);
+  PERFORM "switchback_leave_requests".share_structure(), "switchback_leave_requests".share_carrier();
   _keys := ARRAY(SELECT key FROM (SELECT DISTINCT unnest("switchbackfn_leave_requests".keys_of(_parts)) AS key) k WHERE "switchbackfn_leave_requests".is_served(key) ORDER BY 1);
   PERFORM "switchbackfn_leave_requests".bump(_keys, 1);
   PERFORM "switchbackfn_leave_requests".post(_keys, false);
@@ -9521,9 +9738,7 @@ DECLARE
   _links integer[];
   _packed "switchbackfn_leave_requests".parcel;
   _taken "switchbackfn_leave_requests".taken_steps;
-  _sealed "switchbackfn_leave_requests".sealing;
   _wrote_own_tables boolean := false;
-  _is_apart boolean := true;
   _prepares boolean;
   _ignored text;
 BEGIN
@@ -9532,22 +9747,12 @@ BEGIN
     _links := ARRAY[current_setting('switchback.written_link_1038803020')::integer];
   ELSIF (CASE WHEN current_setting('transaction_read_only')::boolean THEN "switchbackfn_leave_requests".has_written() ELSE _own IS NOT NULL END) THEN
     IF false THEN
-      -- An agent's own transaction goes whole or not at all.
-      IF coalesce(current_setting('switchback.held_1038803020', true), '') = '' AND "switchbackfn_leave_requests".may_be_large() THEN
-        _taken := "switchbackfn_leave_requests".take_part(_own);
-      END IF;
-      IF _taken.keys IS NULL THEN
-        _taken := "switchbackfn_leave_requests".take_steps(_own);
-      END IF;
+      _ignored := CASE WHEN "switchbackfn_leave_requests".may_be_large() THEN "switchbackfn_leave_requests".require_portable_steps(_own) END;
+      _taken := "switchbackfn_leave_requests".take_steps(_own);
       _keys := _taken.keys;
       _steps := _taken.steps;
       _packed := _taken.packed;
       _links := '{0}';
-      IF _packed.settled IS NOT NULL THEN
-        IF NOT (_packed.settled::"switchbackfn_leave_requests".part_label).is_last THEN
-          RETURN "switchbackfn_leave_requests".sealing_of_part(_packed);
-        END IF;
-      END IF;
     ELSE
       WITH taken AS (DELETE FROM "switchbackfn_leave_requests".steps t WHERE t.xid = _own RETURNING t.*)
       SELECT array_agg(ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key ORDER BY k."k1", k."k2") FILTER (WHERE step = 0),
@@ -9555,6 +9760,9 @@ BEGIN
              array_agg(ROW(step, ROW(k."k1", k."k2"), rekeyed, ended, record)::"switchbackfn_leave_requests".step)
                FILTER (WHERE ended OR rekeyed OR step < 0)
       INTO _keys, _links, _steps FROM taken k;
+      IF 0 IS NULL AND cardinality(_links) = 1 THEN
+        _keys := (SELECT _keys FROM "switchbackmv_leave_requests".fences WHERE slice = _links[1] * 16 AND NOT alone);
+      END IF;
     END IF;
   END IF;
   IF _keys IS NULL THEN
@@ -9563,15 +9771,12 @@ BEGIN
   ELSIF coalesce(_lone, '') = '' THEN
     -- To measure a few records is to read them, so those are measured once they are packed.
     _ignored := concat("switchbackfn_leave_requests".keep_to_link(_links[1]), "switchbackfn_leave_requests".keep_to_link(_links[cardinality(_links)]),
-                       CASE WHEN cardinality(_keys) > CASE WHEN false AND coalesce(current_setting('switchback.held_1038803020', true), '') = '' THEN 20000 ELSE 16 END
-                            THEN "switchbackfn_leave_requests".require_portable(_keys) END,
+                       CASE WHEN cardinality(_keys) > 16 AND NOT false THEN "switchbackfn_leave_requests".require_portable(_keys) END,
                        "switchbackfn_leave_requests".close_guard());
   END IF;
   _ignored := CASE WHEN false THEN "switchbackfn_leave_requests".require_no_large_object() END;
   IF (_lone <> '' AND current_setting('switchback.only_its_row_1038803020', true) = 't') IS NOT TRUE THEN
-    -- Only another link asks. An agent locks its records before it writes them, and so is never apart.
-    SELECT * INTO _wrote_own_tables, _is_apart
-    FROM "switchbackfn_leave_requests".survey_locks(0 IS NULL AND coalesce(current_setting('switchback.held_1038803020', true), '') = '');
+    _wrote_own_tables := "switchbackfn_leave_requests".has_written_own_tables();
   END IF;
   _prepares := "switchbackfn_leave_requests".must_prepare(_wrote_own_tables);
   IF _packed.size IS NULL THEN
@@ -9579,11 +9784,7 @@ BEGIN
   END IF;
   _ignored := CASE WHEN octet_length(_packed.records) > 16777216 THEN "switchbackfn_leave_requests".require_portable(_keys) END;
   _packed.sequences := coalesce(_numbers, _packed.sequences);
-  _sealed := "switchbackfn_leave_requests".seal_packed(_links[1], _packed, _steps, _prepares, _is_apart, _gaps);
-  IF _packed.settled IS NOT NULL THEN
-    PERFORM "switchbackfn_leave_requests".end_parts(_own);
-  END IF;
-  RETURN _sealed;
+  RETURN "switchbackfn_leave_requests".seal_packed(_links[1], _packed, _steps, _prepares, _gaps);
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.seal_held() RETURNS switchbackfn_leave_requests.sealing
@@ -9598,7 +9799,7 @@ BEGIN
   END IF;
   RETURN CASE WHEN _packed OPERATOR(pg_catalog.<>) ''
     THEN "switchbackfn_leave_requests".seal_packed(pg_catalog.current_setting('switchback.written_link_1038803020')::integer, _packed::"switchbackfn_leave_requests".parcel, NULL,
-                             false, true, _gaps)
+                             false, _gaps)
     ELSE "switchbackfn_leave_requests".seal(_gaps, pg_catalog.current_setting('switchback.lone_1038803020', true)) END;
 END $$;
 
@@ -9616,7 +9817,7 @@ BEGIN
              convert_to(_parcel::text, getdatabaseencoding()) || '\x00'::bytea)::"switchbackfn_leave_requests".sealing;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.seal_packed(_link integer, _packed switchbackfn_leave_requests.parcel, _steps switchbackfn_leave_requests.step[], _prepares boolean, _is_apart boolean, _gaps bigint) RETURNS switchbackfn_leave_requests.sealing
+CREATE FUNCTION switchbackfn_leave_requests.seal_packed(_link integer, _packed switchbackfn_leave_requests.parcel, _steps switchbackfn_leave_requests.step[], _prepares boolean, _gaps bigint) RETURNS switchbackfn_leave_requests.sealing
     LANGUAGE plpgsql
     AS $$
 DECLARE
@@ -9639,7 +9840,7 @@ CASE WHEN current_setting('client_min_messages') = 'error' THEN set_config('clie
     CASE WHEN current_setting('synchronous_commit') = 'off' THEN set_config('synchronous_commit', 'on', true) END,
     -- It frees the rows of a holder that is paused or cut off, once the landing has had its time.
     set_config('idle_in_transaction_session_timeout', _hold_millis::text, true),
-    "switchbackfn_leave_requests".take_slot(_link, CASE WHEN _prepares THEN -_xid ELSE _xid END, _is_apart, _gaps));
+    "switchbackfn_leave_requests".take_slot(_link, CASE WHEN _prepares THEN -_xid ELSE _xid END, _gaps));
   _place bigint := "switchbackfn_leave_requests".count_up('"switchbackmv_leave_requests".places', _packed.size);
 BEGIN
   IF _innermost IS NULL THEN
@@ -9737,10 +9938,10 @@ CREATE FUNCTION switchbackfn_leave_requests.set_mark(_link integer, _readmit big
     SET lock_timeout TO '2s'
     AS $$
 DECLARE
-  _ignored text := pg_advisory_xact_lock_shared(1398227457, 1038803020);
+  _ignored text := "switchback_leave_requests".share_structure();
   _forgotten bigint;
 BEGIN
-  IF NOT pg_try_advisory_xact_lock_shared(1398227460, 1038803020) THEN
+  IF NOT "switchback_leave_requests".try_share_carrier() THEN
     RETURN false;
   END IF;
   INSERT INTO "switchbackmv_leave_requests".marks AS m (link, readmit, in_old, in_new) SELECT _link, _readmit, _in_old, _in_new WHERE "switchbackfn_leave_requests".journal_end(_link, _readmit) IS NOT NULL
@@ -9809,7 +10010,7 @@ DECLARE
   _saved jsonb;
   _kept "switchbackfn_leave_requests".key[] := '{}';
 BEGIN
-  PERFORM pg_advisory_xact_lock_shared(1398227457, 1038803020), pg_advisory_xact_lock_shared(1398227460, 1038803020), "switchbackfn_leave_requests".lock_link(_link);
+  PERFORM "switchback_leave_requests".share_structure(), "switchback_leave_requests".share_carrier(), "switchbackfn_leave_requests".lock_link(_link);
   PERFORM "switchbackfn_leave_requests".require_reconciling(_link, _epoch);
   FOR _write IN
     WITH noted AS (
@@ -9899,9 +10100,9 @@ CREATE FUNCTION switchbackfn_leave_requests.slot(_number integer) RETURNS regcla
   SELECT ("switchbackfn_leave_requests".slots())[_number + 1]::regclass
 $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.slot_entry(_xid bigint, _link integer, _is_apart boolean) RETURNS bigint
+CREATE FUNCTION switchbackfn_leave_requests.slot_entry(_xid bigint, _link integer) RETURNS bigint
     LANGUAGE sql IMMUTABLE
-    RETURN (((_xid * 4096) + (_link * 4)) + (_is_apart)::integer);
+    RETURN ((_xid * 4096) + (_link * 4));
 
 CREATE FUNCTION switchbackfn_leave_requests.slots() RETURNS oid[]
     LANGUAGE plpgsql IMMUTABLE
@@ -9979,11 +10180,10 @@ BEGIN
   END IF;
   RETURN (
     SELECT jsonb_build_object('layout', (SELECT layout FROM "switchback_leave_requests".state), 'old', false, 'gaps', _gaps,
+                              'closings', coalesce(pg_sequence_last_value(to_regclass('"switchbackmv_leave_requests"' || '.closings')), 0),
                               'latch', '"switchbacksql_leave_requests"' || '.' || _latch, 'pass_digest', _pass_digest, 'gives_alibis', true, 'notes_notifying', true,
-                              'takes_deploys', to_regproc('"switchbackfn_leave_requests"' || '.begin_deploy') IS NOT NULL,
                               'fires_in_turns', CASE WHEN false THEN false ELSE "switchbackfn_leave_requests".may_fire_in_turns() END, 'links', jsonb_agg(l))
-    FROM (SELECT link, bool_and(authority) AND NOT EXISTS (TABLE "switchbackmv_leave_requests".offered_deploy) AS open,
-                 bool_and(alone) AS alone, array_agg(epoch ORDER BY bucket) AS epochs
+    FROM (SELECT link, bool_and(authority) AS open, bool_and(alone) AS alone, array_agg(epoch ORDER BY bucket) AS epochs
           FROM "switchbackfn_leave_requests".readable_fences GROUP BY link) l);
 END $$;
 
@@ -10145,7 +10345,7 @@ DECLARE
   _parcel "switchbackfn_leave_requests".parcel := "switchbackfn_leave_requests".withdraw(_link);
 BEGIN
   IF _parcel.size IS NOT NULL THEN
-    PERFORM pg_advisory_xact_lock_shared(1398227460, 1038803020), set_config('switchback.landing_1038803020', 'on', true), "switchbackfn_leave_requests".lock_link(_link);
+    PERFORM "switchback_leave_requests".share_carrier(), set_config('switchback.landing_1038803020', 'on', true), "switchbackfn_leave_requests".lock_link(_link);
     PERFORM "switchbackfn_leave_requests".store_newer(_link, _parcel), "switchbackfn_leave_requests".note_reaches(_parcel);
     PERFORM "switchbackfn_leave_requests".keep_riders(_link, _parcel.settled::"switchbackfn_leave_requests".riders) WHERE starts_with(_parcel.settled, '(');
     PERFORM "switchbackfn_leave_requests".note_sequences(_link, _parcel.sequences::bigint[]) WHERE true;
@@ -11194,11 +11394,8 @@ BEGIN
     _ignored := "switchbackfn_leave_requests".require_shareable(_lands => true);
   END IF;
   -- A lone routed write has no units. It changes no key, so a delete of its is never half of that.
-  IF _parcel.settled IS NULL THEN
-    _refusal := "switchbackfn_leave_requests".store_whole(_link, _items, CASE WHEN _parcel.units IS NULL THEN 'always' ELSE 'alone' END, _steps);
-  ELSE
-    _refusal := "switchbackfn_leave_requests".store_parts(_parcel);
-  END IF;
+  _refusal := "switchbackfn_leave_requests".store_whole(_link, _items,
+                                  CASE WHEN _parcel.units IS NULL THEN 'always' ELSE 'alone' END, _steps);
   IF _refusal.reason IS NOT NULL THEN
     RETURN _refusal;
   END IF;
@@ -11219,8 +11416,16 @@ DECLARE
   _before "switchbackfn_leave_requests".tie[] := CASE WHEN _tables IS NOT NULL THEN "switchbackfn_leave_requests".ties(_tables) END;
   _ignored text := concat(CASE WHEN _replace THEN "switchbackfn_leave_requests".store_exactly(_keys, '{}') END,
                           "switchbackfn_leave_requests".store_exactly(_keys, _records));
+  _tie text;
 BEGIN
-  _ignored := CASE WHEN _tables IS NOT NULL THEN "switchbackfn_leave_requests".require_no_action(_before, _tables, _replace, _cascades) END;
+  IF _tables IS NULL THEN
+    RETURN;
+  END IF;
+  SELECT label INTO _tie FROM "switchbackfn_leave_requests".written_since(_before, _tables)
+  WHERE acts_on_delete AND parent_lost AND child_changed AND (_replace OR _cascades = 'never' OR _cascades = 'alone' AND parent_gained);
+  IF FOUND THEN
+    RAISE restrict_violation USING MESSAGE = format('storing it would set off the ON DELETE action of %s', _tie);
+  END IF;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.store_whole(_link integer, _items switchbackfn_leave_requests.item[], _cascades text, _steps switchbackfn_leave_requests.step[]) RETURNS switchbackfn_leave_requests.refusal
@@ -11241,7 +11446,14 @@ BEGIN
   SELECT array_agg(key), array_agg(record) INTO _keys, _records FROM unnest(_items);
   FOREACH _replace IN ARRAY '{false, true}'::boolean[] LOOP
     BEGIN
-      _loads := "switchbackfn_leave_requests".take_versions(_items);
+      _ignored := "switchbackfn_leave_requests".require_fit(_items);
+      IF "switchbackfn_leave_requests".owes() THEN
+        PERFORM "switchbackfn_leave_requests".save_owed(_keys);
+      END IF;
+      _loads := CASE WHEN "switchbackfn_leave_requests".held_loads() IS NOT NULL THEN "switchbackfn_leave_requests".save_loaded(_keys) END;
+      IF "switchbackfn_leave_requests".set_versions(_items) < cardinality(_items) THEN
+        RAISE serialization_failure USING MESSAGE = 'the old store has a later write of one of its records';
+      END IF;
       _ignored := CASE WHEN _cascades = 'always' AND NOT _replace THEN "switchbackfn_leave_requests".store_one(_keys[1], _records[1])
                        ELSE "switchbackfn_leave_requests".put(_keys, _records, _replace, _cascades, _steps) END;
       IF ("switchbackfn_leave_requests".held_loads())[1] IS DISTINCT FROM _loads THEN
@@ -11353,34 +11565,6 @@ FROM "switchbackfn_leave_requests".cut_keys() c) s;
   END IF;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.survey_locks(_asks_if_apart boolean, OUT wrote_own_tables boolean, OUT is_apart boolean) RETURNS record
-    LANGUAGE plpgsql
-    AS $_$
-BEGIN
-  IF NOT "switchbackfn_leave_requests".may_have_written_others() THEN
-    wrote_own_tables := false;
-    is_apart := _asks_if_apart AND NOT "switchbackfn_leave_requests".may_have_declined() AND "switchbackfn_leave_requests".has_only_written();
-    IF is_apart IS NOT NULL THEN
-      RETURN;
-    END IF;
-  END IF;
-  SELECT bool_or(
-      -- A session's first temporary table empties the schema that an earlier session left, and locks it for that.
-      (l.classid, l.objid) IS DISTINCT FROM ('pg_namespace'::regclass::oid, pg_my_temp_schema())
-      AND (l.mode = 'AccessExclusiveLock' OR l.mode IN ('RowExclusiveLock', 'ExclusiveLock') AND c.relkind IN ('r', 'f', 'm'))
-      -- TRUNCATE locks these with their table. Any other cause is a change that a group refuses.
-      AND (false AND c.relkind IN ('i', 't', 'S')) IS NOT TRUE
-      AND (c.oid IS NULL AND NOT false OR c.oid = 'pg_largeobject'::regclass
-           OR c.relpersistence <> 't'
-             AND c.relnamespace::regnamespace::text !~ '^(pg_catalog$|"?switchback(fn|old|new|ix|mv|gate)?_)'
-              AND coalesce(pg_partition_root(c.oid), c.oid) <> ALL ((SELECT ARRAY['public.leave_requests']::text[]::regclass[])::regclass[]))) IS TRUE,
-    bool_or("switchbackfn_leave_requests".is_explicit(l.mode) AND c.relkind IN ('r', 'p', 'f', 'm', 'v') AND c.relpersistence <> 't'
-  AND c.relnamespace::regnamespace::text !~ '^(pg_catalog$|"?switchback(fn|old|new|ix|mv|gate)?_)') IS NOT TRUE AND NOT "switchbackfn_leave_requests".may_have_declined()
-  INTO wrote_own_tables, is_apart
-  FROM pg_locks l LEFT JOIN LATERAL (SELECT * FROM pg_class WHERE oid = l.relation OFFSET 0) c ON true
-  WHERE l.pid = pg_backend_pid() AND l.locktype IN ('relation', 'object') AND l.mode <> 'AccessShareLock';
-END $_$;
-
 CREATE FUNCTION switchbackfn_leave_requests.table_digests(_links integer[], _after switchbackfn_leave_requests.key, _upto switchbackfn_leave_requests.key) RETURNS TABLE(link integer, records bigint, total numeric)
     LANGUAGE plpgsql STABLE
     AS $$
@@ -11433,6 +11617,17 @@ BEGIN
   RETURN NULL;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.tables_before_commits() RETURNS jsonb
+    LANGUAGE plpgsql
+    SET jit TO 'off'
+    AS $$
+BEGIN
+  RETURN (SELECT jsonb_build_object('loads', "switchbackfn_leave_requests".held_loads_now(), 'files', jsonb_object_agg(id, concat_ws(' ', relfilenode, (
+            SELECT array_agg(atttypid ORDER BY attnum) FROM pg_attribute WHERE attrelid = id AND attnum > 0),
+            ARRAY(SELECT xmin::text FROM pg_inherits WHERE inhrelid = ANY (trim_array(line, 1)) ORDER BY inhrelid))))
+          FROM "switchbackfn_leave_requests".moving_family WHERE relkind = 'r');
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.tags_stand() RETURNS boolean
     LANGUAGE plpgsql STABLE
     AS $$
@@ -11469,13 +11664,14 @@ CREATE FUNCTION switchbackfn_leave_requests.take(_link integer, _limit integer, 
     AS $$
 #variable_conflict use_column
 DECLARE
-  _ignored text := pg_advisory_xact_lock_shared(1398227457, 1038803020);
+  _ignored text := "switchback_leave_requests".share_structure();
   _keys "switchbackfn_leave_requests".key[];
   _fitting integer;
   _awaited "switchbackfn_leave_requests".key[];
   _places integer[];
   _whole record;
   _oldest xid8;
+  _rests boolean;
   _spans_links boolean;
   _stamp bigint;
 BEGIN
@@ -11507,7 +11703,8 @@ BEGIN
   END IF;
   more := cardinality(_keys) = _limit;
   owes_ceilings := CASE WHEN true THEN "switchbackfn_leave_requests".owes_ceilings(_link, _keys <> '{}') END;
-  _spans_links := _keys <> '{}' AND 1 > 1 AND "switchbackfn_leave_requests".spans_links(_link, _oldest);
+  _rests := _keys <> '{}' AND 1 > 1 AND "switchbackfn_leave_requests".may_rest_on_others(_link);
+  _spans_links := _rests OR _keys <> '{}' AND 1 > 1 AND "switchbackfn_leave_requests".spans_links(_link, _oldest);
   IF false AND _keys <> '{}' AND NOT (more OR _spans_links) THEN
     parcel := "switchbackfn_leave_requests".with_other_moves(_link, "switchbackfn_leave_requests".pack_at_once(_link, _keys));
     IF (parcel).size IS NOT NULL THEN
@@ -11532,7 +11729,7 @@ BEGIN
     FROM (SELECT ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key AS key, min(k.ordinality) AS place FROM unnest("switchbackfn_leave_requests".keys_of(_first)) WITH ORDINALITY k
           WHERE EXISTS (SELECT FROM "switchbackmv_leave_requests".outbox t WHERE link = _link AND t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0) GROUP BY 1) unsettled;
     _fitting := coalesce("switchbackfn_leave_requests".parcelful(_awaited), cardinality(_awaited), 0);
-    _whole := "switchbackfn_leave_requests".whole_transactions(_link, _awaited[:_fitting] || _keys, _fitting);
+    _whole := "switchbackfn_leave_requests".whole_transactions(_link, _awaited[:_fitting] || _keys, _fitting, _rests);
     held := CASE WHEN _whole._bulk
                  THEN ARRAY(SELECT k.ordinality - 1 FROM unnest("switchbackfn_leave_requests".keys_of(_first)) WITH ORDINALITY k
                             WHERE ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key = ANY (_whole._held)) END;
@@ -11570,7 +11767,7 @@ CREATE FUNCTION switchbackfn_leave_requests.take_back(_parcel switchbackfn_leave
 DECLARE
   _item "switchbackfn_leave_requests".item;
 BEGIN
-  PERFORM pg_advisory_xact_lock_shared(1398227457, 1038803020), pg_advisory_xact_lock_shared(1398227460, 1038803020);
+  PERFORM "switchback_leave_requests".share_structure(), "switchback_leave_requests".share_carrier();
   FOREACH _item IN ARRAY "switchbackfn_leave_requests".still_current(ARRAY(SELECT i FROM unnest("switchbackfn_leave_requests".unpack(_parcel)) i WHERE NOT unfit AND "switchbackfn_leave_requests".is_served(key))) LOOP
     BEGIN
       PERFORM "switchbackfn_leave_requests".overwrite(ARRAY[_item]);
@@ -11613,6 +11810,16 @@ BEGIN
   PERFORM "switchbackfn_leave_requests".require_reconciling(_link, _readmit), "switchbackfn_leave_requests".raise_horizon(_link, _epochs, _counters);
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.take_link(_link integer, _waits boolean) RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  _key bigint := 4461624999284310016 + _link;
+BEGIN
+  EXECUTE concat('LOCK ', '"switchbackfn_leave_requests"', '.link_', _link, '_lock IN SHARE UPDATE EXCLUSIVE MODE', CASE WHEN NOT _waits THEN ' NOWAIT' END);
+  RETURN pg_try_advisory_xact_lock(_key) OR "switchback_leave_requests".outwait_users((_key >> 32)::integer, (_key & 2147483647)::integer, false, _waits, true);
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.take_permit(_link integer, _xid bigint) RETURNS boolean
     LANGUAGE plpgsql
     AS $$
@@ -11625,7 +11832,7 @@ BEGIN
   RETURN false;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.take_slot(_link integer, _xid bigint, _is_apart boolean, _gaps bigint) RETURNS void
+CREATE FUNCTION switchbackfn_leave_requests.take_slot(_link integer, _xid bigint, _gaps bigint) RETURNS void
     LANGUAGE plpgsql
     AS $$
 DECLARE
@@ -11665,7 +11872,7 @@ BEGIN
     _ignored := "switchbackfn_leave_requests".count_up("switchbackfn_leave_requests".slot(0), 1);
   END LOOP;
   _ignored := "switchbackfn_leave_requests".require_none_missed(_link, _gaps);
-  _ignored := concat(set_config('switchback.sealed_in_1038803020', _slot::oid::text, true), setval(_slot, "switchbackfn_leave_requests".slot_entry(_xid, _link, _is_apart)));
+  _ignored := concat(set_config('switchback.sealed_in_1038803020', _slot::oid::text, true), setval(_slot, "switchbackfn_leave_requests".slot_entry(_xid, _link)));
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.take_up_added(_from text[], _size integer, _dropped text[]) RETURNS text[]
@@ -11698,8 +11905,8 @@ DECLARE
   _unwritten boolean;
   k "switchbackfn_leave_requests".key;
 BEGIN
-  PERFORM pg_advisory_xact_lock_shared(1398227457, 1038803020), pg_advisory_xact_lock_shared(1398227460, 1038803020),
-          pg_advisory_xact_lock_shared(1398227456, 1038803020), set_config('switchback.landing_1038803020', 'on', true);
+  PERFORM "switchback_leave_requests".share_structure(), "switchback_leave_requests".share_carrier(),
+          "switchback_leave_requests".share_fence(), set_config('switchback.landing_1038803020', 'on', true);
   FOR _kept IN SELECT * FROM (-- One branch for each mix of finite and infinite bounds, because an OR would keep the index from being used.
 (SELECT t.* FROM "switchbackmv_leave_requests".added t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NOT NULL AND (t."k1", t."k2") > (_after."k1", _after."k2") AND (t."k1", t."k2") <= (_upto."k1", _upto."k2") ORDER BY t."k1", t."k2" LIMIT _size)
 UNION ALL (SELECT t.* FROM "switchbackmv_leave_requests".added t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."k1", t."k2") > (_after."k1", _after."k2") ORDER BY t."k1", t."k2" LIMIT _size)
@@ -11729,25 +11936,6 @@ BEGIN
     PERFORM "switchbackfn_leave_requests".draw_from_note(_passed.uncalled);
     PERFORM "switchbackfn_leave_requests".next_round("switchbackfn_leave_requests".noted_round());
   END IF;
-END $$;
-
-CREATE FUNCTION switchbackfn_leave_requests.take_versions(_items switchbackfn_leave_requests.item[]) RETURNS text
-    LANGUAGE plpgsql
-    AS $$
-DECLARE
-  _ignored text := "switchbackfn_leave_requests".require_fit(_items);
-  _loads text;
-BEGIN
-  IF "switchbackfn_leave_requests".owes() THEN
-    PERFORM "switchbackfn_leave_requests".save_owed(ARRAY(SELECT key FROM unnest(_items)));
-  END IF;
-  IF "switchbackfn_leave_requests".held_loads() IS NOT NULL THEN
-    _loads := "switchbackfn_leave_requests".save_loaded(ARRAY(SELECT key FROM unnest(_items)));
-  END IF;
-  IF "switchbackfn_leave_requests".set_versions(_items) < cardinality(_items) THEN
-    RAISE serialization_failure USING MESSAGE = 'the old store has a later write of one of its records';
-  END IF;
-  RETURN _loads;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.tell_listed(_after switchbackfn_leave_requests.key, _upto switchbackfn_leave_requests.key) RETURNS void
@@ -11782,11 +11970,11 @@ BEGIN
   END IF;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.tied_to(_link integer, _key switchbackfn_leave_requests.key, _deposited pg_snapshot, OUT _xids bigint[], OUT _keys switchbackfn_leave_requests.key[]) RETURNS record
+CREATE FUNCTION switchbackfn_leave_requests.tied_to(_link integer, _first switchbackfn_leave_requests.key[], _deposited pg_snapshot, OUT _xids bigint[], OUT _keys switchbackfn_leave_requests.key[]) RETURNS record
     LANGUAGE plpgsql STABLE
     AS $$
 DECLARE
-  _fresh "switchbackfn_leave_requests".key[] := ARRAY[_key];
+  _fresh "switchbackfn_leave_requests".key[] := _first;
   _further bigint[];
   _entries integer := 0;
 BEGIN
@@ -11862,9 +12050,6 @@ BEGIN
   DELETE FROM "switchbackmv_leave_requests".decisions
   WHERE ctid = ANY (ARRAY(SELECT ctid FROM "switchbackmv_leave_requests".decisions
     WHERE link = _link AND place <= _marked FOR UPDATE SKIP LOCKED));
-  IF false THEN
-    PERFORM "switchbackfn_leave_requests".forget_stale_parts();
-  END IF;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.truncated() RETURNS trigger
@@ -11941,13 +12126,22 @@ EXCEPTION WHEN OTHERS OR query_canceled OR assert_failure THEN
   END IF;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.try_link(_link integer) RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RETURN "switchbackfn_leave_requests".take_link(_link, false);
+EXCEPTION WHEN lock_not_available THEN
+  RETURN false;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.turn_gate(_whole boolean DEFAULT false) RETURNS void
     LANGUAGE plpgsql
     AS $_$
 DECLARE
   _gate text;
 BEGIN
-  PERFORM pg_advisory_xact_lock(1398227488, 1038803020);
+  PERFORM "switchback_leave_requests".lock_gate();
   IF NOT _whole THEN
     EXECUTE format('ALTER DOMAIN %s.latch RENAME CONSTRAINT %s TO %I', '"switchbacksql_leave_requests"', "switchbackfn_leave_requests".latch(), gen_random_uuid());
     RETURN;
@@ -11975,11 +12169,19 @@ BEGIN
   RETURN true;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.unended_in(_links integer[]) RETURNS SETOF switchbackfn_leave_requests.unended
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RETURN QUERY SELECT * FROM "switchbackfn_leave_requests".in_flight(_links);
+  PERFORM "switchbackfn_leave_requests".give_up_idle_slots();
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.unfinished(_link integer) RETURNS TABLE(run bigint, xid bigint, state text, millis bigint, slot integer)
     LANGUAGE plpgsql
     AS $$
 BEGIN
-  RETURN QUERY SELECT u.run, u.xid, u.state, u.millis, u.slot FROM "switchbackfn_leave_requests".with_unfinished(ARRAY[_link]) u;
+  RETURN QUERY SELECT u.run, u.xid, u.state, u.millis, u.slot FROM "switchbackfn_leave_requests".unended_in(ARRAY[_link]) u;
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.unfit_and_added(_unfit text, _added switchbackfn_leave_requests.addition[]) RETURNS text
@@ -12024,6 +12226,10 @@ BEGIN
     SELECT "switchbackfn_leave_requests".parts_of(ROW(k."k1", k."k2")::"switchbackfn_leave_requests".key) FROM unnest(_parcel.keys::"switchbackfn_leave_requests".key[]) k
     WHERE NOT EXISTS (SELECT FROM "switchback_leave_requests".versions t WHERE t."k1" = k.k1 AND t."k2" = k.k2 OFFSET 0);
 END $$;
+
+CREATE FUNCTION switchbackfn_leave_requests.unmarked_until() RETURNS timestamp with time zone
+    LANGUAGE sql IMMUTABLE
+    RETURN '-infinity'::timestamp with time zone;
 
 CREATE FUNCTION switchbackfn_leave_requests.unpack(_parcel switchbackfn_leave_requests.parcel) RETURNS switchbackfn_leave_requests.item[]
     LANGUAGE plpgsql STABLE
@@ -12242,7 +12448,7 @@ CREATE FUNCTION switchbackfn_leave_requests.used_sequences() RETURNS text[]
     SET search_path TO 'pg_catalog', 'pg_temp'
     AS $$
 BEGIN
-  IF NOT true OR current_setting('transaction_read_only')::boolean THEN
+  IF NOT true THEN
     RETURN '{}';
   END IF;
   RETURN ARRAY(
@@ -12403,7 +12609,7 @@ CREATE FUNCTION switchbackfn_leave_requests.warm_courier(_link integer) RETURNS 
     SET lock_timeout TO '100ms'
     AS $$
 BEGIN
-  PERFORM pg_advisory_xact_lock_shared(1398227457, 1038803020);
+  PERFORM "switchback_leave_requests".share_structure();
   PERFORM "switchbackfn_leave_requests".unpack("switchbackfn_leave_requests".pack(_link, '{}', NULL)), "switchbackfn_leave_requests".clear(_link, NULL, '{}', '{}', '{}');
   PERFORM "switchbackfn_leave_requests".store_newer(_link, "switchbackfn_leave_requests".pack(_link, '{}', NULL)), "switchbackfn_leave_requests".put('{}', '{}', false), "switchbackfn_leave_requests".set_versions('{}');
   PERFORM "switchbackfn_leave_requests".take(_link, 1, '{}');
@@ -12417,7 +12623,7 @@ CREATE FUNCTION switchbackfn_leave_requests.warm_sealing(_link integer, _keys sw
     LANGUAGE plpgsql
     AS $$
 BEGIN
-  PERFORM "switchbackfn_leave_requests".has_written_own_tables(), "switchbackfn_leave_requests".has_only_written(), "switchbackfn_leave_requests".hold_written('{}'), "switchbackfn_leave_requests".close_guard(),
+  PERFORM "switchbackfn_leave_requests".has_written_own_tables(), "switchbackfn_leave_requests".hold_written('{}'), "switchbackfn_leave_requests".close_guard(),
           "switchbackfn_leave_requests".pack(_link, _keys, NULL), "switchbackfn_leave_requests".seal("switchbackfn_leave_requests".gaps(_link), NULL), "switchbackfn_leave_requests".forget_added('{}'),
           "switchbackfn_leave_requests".require_two_copies("switchbackfn_leave_requests".changed_part()), "switchbackfn_leave_requests".must_prepare(false);
   IF true THEN
@@ -12449,7 +12655,7 @@ CREATE FUNCTION switchbackfn_leave_requests.warm_traffic(_link integer) RETURNS 
     SET lock_timeout TO '100ms'
     AS $$
 DECLARE
-  _ignored text := pg_advisory_xact_lock_shared(1398227457, 1038803020);
+  _ignored text := "switchback_leave_requests".share_structure();
   _keys "switchbackfn_leave_requests".key[] := "switchbackfn_leave_requests".keys_between(NULL, NULL, 1);
   _records "switchbackfn_leave_requests".record[] := "switchbackfn_leave_requests".load_old(_keys);
   _parts text[] := "switchbackfn_leave_requests".parts_of(_keys[1]);
@@ -12482,6 +12688,25 @@ CASE WHEN current_setting('client_min_messages') = 'error' THEN set_config('clie
   RAISE WARNING USING ERRCODE = 'SB202', MESSAGE = 'switchback: a moving dataset was written', SCHEMA = _schema, DETAIL = _xid;
 END $$;
 
+CREATE FUNCTION switchbackfn_leave_requests.was_born_watched(_line oid[]) RETURNS boolean
+    LANGUAGE plpgsql STABLE
+    AS $$
+BEGIN
+  RETURN (SELECT -- Whether each row of the partition has been written through our trigger, and so has landed. Attaching a table alters each of its
+-- columns, but not the system's, so one that was created as a partition has both from one command. Likewise a trigger that nobody has
+-- turned off is no later than its dependencies.
+NOT EXISTS (
+  SELECT FROM unnest(present.line) member
+  WHERE NOT EXISTS (SELECT FROM "switchbackfn_leave_requests".agreed WHERE kind = 'partition' AND to_regclass(name) = member)
+    AND NOT EXISTS (SELECT FROM pg_attribute own JOIN pg_attribute built_in USING (attrelid)
+                    WHERE attrelid = member AND own.attinhcount > 0 AND NOT own.attisdropped AND built_in.attnum = -1
+                      AND own.xmin = built_in.xmin AND own.cmin = built_in.cmin))
+AND EXISTS (
+  SELECT FROM pg_trigger g JOIN pg_depend d ON (d.classid, d.objid, d.refclassid) = (g.tableoid, g.oid, 'pg_proc'::regclass)
+  WHERE (g.tgrelid, g.tgname, g.tgenabled) = (present.id, 'switchback_row', 'A') AND g.xmin = d.xmin AND g.cmin::text::bigint <= d.cmin::text::bigint) FROM (SELECT _line[1], trim_array(_line, 1)) present(id, line)
+          WHERE NOT EXISTS (SELECT FROM "switchbackfn_leave_requests".agreed WHERE kind = 'partition' AND to_regclass(name) = _line[1])) IS TRUE;
+END $$;
+
 CREATE FUNCTION switchbackfn_leave_requests.watch_for_loads() RETURNS void
     LANGUAGE plpgsql
     SET search_path TO 'pg_catalog', 'pg_temp'
@@ -12498,7 +12723,7 @@ BEGIN
   END IF;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.whole_transactions(_link integer, _wanted switchbackfn_leave_requests.key[], _awaited integer, OUT _keys switchbackfn_leave_requests.key[], OUT _taken integer, OUT _held switchbackfn_leave_requests.key[], OUT _bulk boolean) RETURNS record
+CREATE FUNCTION switchbackfn_leave_requests.whole_transactions(_link integer, _wanted switchbackfn_leave_requests.key[], _awaited integer, _rests boolean, OUT _keys switchbackfn_leave_requests.key[], OUT _taken integer, OUT _held switchbackfn_leave_requests.key[], OUT _bulk boolean) RETURNS record
     LANGUAGE plpgsql STABLE
     AS $$
 DECLARE
@@ -12507,11 +12732,18 @@ DECLARE
   _sent bigint[] := '{}';
   _large bigint[] := '{}';
   _xid bigint;
+  _beneath "switchbackfn_leave_requests".key[] := CASE WHEN _rests THEN "switchbackfn_leave_requests".keys_of_others(_link, _deposited, 2000 + 1) END;
   _tied record;
   _bytes bigint := 0;
   k "switchbackfn_leave_requests".key;
 BEGIN
   SELECT '{}', 0, '{}', false INTO _keys, _taken, _held, _bulk;
+  IF cardinality(_beneath) > 2000 THEN
+    _untied := true;
+  ELSIF _beneath <> '{}' THEN
+    SELECT * INTO _sent, _beneath FROM "switchbackfn_leave_requests".tied_to(_link, ARRAY(SELECT DISTINCT unnest(_beneath)), _deposited);
+    _untied := _untied OR _beneath IS NULL;
+  END IF;
   FOREACH k IN ARRAY _wanted LOOP
     IF _taken >= _awaited AND _deposited IS NOT NULL THEN
       _bulk := _bulk OR EXISTS (SELECT FROM "switchbackmv_leave_requests".outbox t WHERE link = _link AND t."k1" = k.k1 AND t."k2" = k.k2 AND xid + 0 <> 0
@@ -12528,7 +12760,7 @@ SELECT xid FROM "switchbackmv_leave_requests".outbox t WHERE link = (0 * 1 + 0 /
       _keys := _keys || k;
     ELSIF _xid <> ALL (_sent) THEN
       EXIT WHEN _bytes > 2097152 OR cardinality(_keys) >= 1000;
-      _tied := "switchbackfn_leave_requests".tied_to(_link, k, _deposited);
+      _tied := "switchbackfn_leave_requests".tied_to(_link, ARRAY[k], _deposited);
       IF _tied._keys IS NULL THEN
         _large := _large || _tied._xids;
         _held := _held || k;
@@ -12542,7 +12774,7 @@ SELECT xid FROM "switchbackmv_leave_requests".outbox t WHERE link = (0 * 1 + 0 /
     _bulk := _held <> '{}';
     _taken := _taken + 1;
   END LOOP;
-  _keys := ARRAY(SELECT DISTINCT unnest(_keys));
+  _keys := ARRAY(SELECT DISTINCT unnest(_keys || CASE WHEN _taken > cardinality(_held) THEN _beneath END));
 END $$;
 
 CREATE FUNCTION switchbackfn_leave_requests.with_added(_link integer, _keys switchbackfn_leave_requests.key[], _unfit text) RETURNS text
@@ -12566,10 +12798,6 @@ BEGIN
   END IF;
   RETURN "switchbackfn_leave_requests".unfit_and_added(_unfit, _added);
 END $$;
-
-CREATE FUNCTION switchbackfn_leave_requests.with_amendment(_basis text) RETURNS text
-    LANGUAGE sql STABLE
-    RETURN ((_basis || ' '::text) || (switchbackfn_leave_requests.amendment())::text);
 
 CREATE FUNCTION switchbackfn_leave_requests.with_hstore_texts(_fields jsonb, _names text[]) RETURNS jsonb
     LANGUAGE plpgsql STABLE
@@ -12626,18 +12854,10 @@ BEGIN
   RETURN _parcel;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.with_unfinished(_links integer[]) RETURNS SETOF switchbackfn_leave_requests.unended
-    LANGUAGE plpgsql
-    AS $$
-BEGIN
-  RETURN QUERY SELECT * FROM "switchbackfn_leave_requests".in_flight(_links);
-  PERFORM "switchbackfn_leave_requests".give_up_idle_slots();
-END $$;
-
 CREATE FUNCTION switchbackfn_leave_requests.withdraw(_link integer) RETURNS switchbackfn_leave_requests.parcel
     LANGUAGE sql
     AS $$
-  SELECT pg_advisory_xact_lock_shared(1398227457, 1038803020);
+  SELECT "switchback_leave_requests".share_structure();
   DELETE FROM "switchbackmv_leave_requests".deposits
   WHERE link = _link AND part = (SELECT part FROM "switchbackmv_leave_requests".deposits WHERE link = _link ORDER BY 1 LIMIT 1 FOR UPDATE)
   -- It has passed the fence already, so only its amendment is left of the stamps.
@@ -12727,8 +12947,8 @@ DECLARE
   _mark bigint;
   _ignored text;
 BEGIN
-  _ignored := pg_advisory_xact_lock_shared(1398227457, 1038803020);
-  _ignored := pg_advisory_xact_lock_shared(1398227456, 1038803020);
+  _ignored := "switchback_leave_requests".share_structure();
+  _ignored := "switchback_leave_requests".share_fence();
   _fences := "switchbackfn_leave_requests".epochs();
   _ignored := set_config('lock_timeout', _row_wait_ms::text, true);
   _mark := (SELECT 0 FROM unnest(_all[:1]) k JOIN "switchbackmv_leave_requests".fences ON slice = ((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer AND NOT alone);
@@ -12753,8 +12973,9 @@ BEGIN
          CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
 ("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"))) THEN "switchbackfn_leave_requests".head_deferred_triggers() END
   INTO _asked, _deferred
-  FROM (SELECT *, CASE WHEN -- The scan is planned away. What stays is that the plan depends on the tables.
-("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"))) AND NOT _atomic THEN row_number() OVER (PARTITION BY k1, k2 ORDER BY n) ELSE n END AS round
+  FROM (SELECT *, CASE WHEN -- Whether separate clients' records may be stored by the same statements.
+(-- The scan is planned away. What stays is that the plan depends on the tables.
+("switchbackfn_leave_requests".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_leave_requests"."wait for contract of extract-leave, or see amend (0)"))) AND NOT "switchbackfn_leave_requests".could_trade_when_planned()) AND NOT _atomic THEN row_number() OVER (PARTITION BY k1, k2 ORDER BY n) ELSE n END AS round
         FROM unnest(_all, _kinds, _epochs, _bodies, _if_match, _if_none_match) WITH ORDINALITY
           AS o(k1, k2, kind, epoch, body, if_match, if_none_match, n)) k;
 
@@ -12883,7 +13104,7 @@ DECLARE
      THEN "switchbackfn_leave_requests".pin_settings("switchbackfn_leave_requests".pinned_settings()) END;
   k "switchbackfn_leave_requests".key := "switchbackfn_leave_requests".one_key_of(_parts);
   _body jsonb := _sent::jsonb;
-  _ignored text := concat(pg_advisory_xact_lock_shared(1398227457, 1038803020), pg_advisory_xact_lock_shared(1398227456, 1038803020),
+  _ignored text := concat("switchback_leave_requests".share_structure(), "switchback_leave_requests".share_fence(),
                           set_config('lock_timeout', _row_wait_ms::text, true));
   _answer "switchbackfn_leave_requests".answer;
   _fence bigint;
@@ -13063,7 +13284,7 @@ SELECT * FROM "switchbackfn_leave_requests"."wait for contract of extract-leave,
       _ignored := "switchbackfn_leave_requests".require_kept(ARRAY[k], ARRAY[_given], ARRAY[_after]);
     END IF;
   END IF;
-  -- An authority's stamp is its epoch. A record that a transaction ties to others must travel with them.
+  -- An authority's stamp is its epoch. A record that a transaction or a rule ties to others must travel with them.
   IF _answer.mark IS NOT NULL THEN
     DECLARE
       _link integer := ((0 * 1 + 0 / 1)::integer * 16 + (k.k1 / 1 & 15)::integer)::integer / 16;
@@ -13087,7 +13308,8 @@ SELECT * FROM "switchbackfn_leave_requests"."wait for contract of extract-leave,
           CASE WHEN current_setting('switchback.captured', true) = 'on' THEN pg_current_xact_id()::text::bigint ELSE 0 END)
         RETURNING NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".outbox t
           WHERE t.link = _link AND t."k1" = k.k1 AND t."k2" = k.k2 AND t.xid + 0 <> 0) INTO _apart;
-        IF _apart AND current_setting('switchback.captured', true) IS DISTINCT FROM 'on' THEN
+        IF _apart AND current_setting('switchback.captured', true) IS DISTINCT FROM 'on'
+           AND NOT (1 > 1 AND "switchbackfn_leave_requests".has_rule_across_links(NULL, false)) THEN
           _answer.parcel := "switchbackfn_leave_requests".pack_own(k, _after, true AND _stored);
         ELSE
           _ignored := "switchbackfn_leave_requests".forget_added(ARRAY[k]);
@@ -13108,6 +13330,9 @@ SELECT * FROM "switchbackfn_leave_requests"."wait for contract of extract-leave,
         _ignored := "switchbackfn_leave_requests".post(ARRAY[k], true);
       END IF;
     END;
+  ELSIF NOT false THEN
+    -- Its triggers may write a link that is still mirrored.
+    _ignored := "switchbackfn_leave_requests".hold_written(ARRAY[k]);
   END IF;
 
   _answer.record := to_json(_after);
@@ -13236,14 +13461,14 @@ GROUP BY n OPERATOR(pg_catalog./) 500 ORDER BY n OPERATOR(pg_catalog./) 500;
   RETURN NULL;
 END $$;
 
-CREATE FUNCTION switchbackfn_leave_requests.written_catalog(_excepted regclass[] DEFAULT '{}'::regclass[]) RETURNS text
+CREATE FUNCTION switchbackfn_leave_requests.written_catalog() RETURNS text
     LANGUAGE plpgsql
     AS $$
 DECLARE
   _catalog regclass;
   _is_written boolean;
 BEGIN
-  FOR _catalog IN SELECT * FROM "switchbackfn_leave_requests".touched("switchbackfn_leave_requests".catalogs(false)) id WHERE id <> ALL (_excepted) LOOP
+  FOR _catalog IN SELECT * FROM "switchbackfn_leave_requests".touched("switchbackfn_leave_requests".catalogs(false)) LOOP
     IF pg_stat_get_xact_tuples_deleted(_catalog) > 0 OR NOT has_table_privilege(_catalog, 'SELECT') THEN
       _is_written := current_setting('track_counts');
     ELSE
@@ -13312,7 +13537,21 @@ CREATE FUNCTION switchbacksql_leave_requests.await_standbys() RETURNS void
     SET search_path TO 'pg_catalog', 'pg_temp'
     AS $$
 BEGIN
+  IF current_setting('synchronous_commit') IN ('off', 'local') THEN
+    IF set_config('synchronous_commit', NULL, true) = 'local' THEN
+      -- The session keeps a database's value after that has been taken back.
+      IF (SELECT source IN ('configuration file', 'command line') OR source IN ('global', 'database') AND EXISTS (
+            SELECT FROM pg_db_role_setting WHERE setrole = 0 AND 'synchronous_commit=local' = ANY (setconfig)
+              AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())))
+          FROM pg_show_all_settings() WHERE name = 'synchronous_commit') THEN
+        RETURN;
+      END IF;
+    END IF;
+    PERFORM set_config('synchronous_commit', 'on', true) WHERE current_setting('synchronous_commit') IN ('off', 'local');
+  END IF;
   PERFORM pg_logical_emit_message(true, 'switchback', '');
+  -- Only a warning tells that the wait was cancelled.
+  PERFORM set_config('client_min_messages', 'warning', true) WHERE current_setting('client_min_messages') = 'error';
 END $$;
 
 CREATE FUNCTION switchbacksql_leave_requests.before_commit() RETURNS text
@@ -13329,9 +13568,7 @@ BEGIN
   END IF;
 
   IF current_setting('synchronous_standby_names') <> '' THEN
-    PERFORM pg_logical_emit_message(true, 'switchback', '');
-    -- Only a warning tells that the wait was cancelled.
-    PERFORM set_config('client_min_messages', 'warning', true) WHERE current_setting('client_min_messages') = 'error';
+    PERFORM "switchbacksql_leave_requests".await_standbys();
   END IF;
   RETURN _writer;
 END $$;
@@ -13342,33 +13579,6 @@ CREATE FUNCTION switchbacksql_leave_requests.before_commits() RETURNS text
     AS $$
 BEGIN
   RETURN '';
-END $$;
-
-CREATE FUNCTION switchbacksql_leave_requests.begin_step(unused text, placement text) RETURNS text
-    LANGUAGE plpgsql
-    AS $$
-BEGIN
-  RETURN "switchbacksql_leave_requests".begin_transaction(placement);
-END $$;
-
-CREATE FUNCTION switchbacksql_leave_requests.begin_transaction(placement text) RETURNS text
-    LANGUAGE plpgsql SECURITY DEFINER
-    SET search_path TO 'pg_catalog', 'pg_temp'
-    AS $$
-DECLARE
-  _here boolean;
-BEGIN
-  -- Before any other lock, or the transaction would hold our tables and want the user's, against a step that ends a move.
-  PERFORM pg_advisory_xact_lock_shared(1398227457, 1038803020), set_config('switchback.wrapper', 'on', true);
-  -- An assignment, because it needs no executor.
-  _here := "switchback_leave_requests".require_shard((0)::integer);
-  IF current_setting('synchronous_standby_names') <> '' THEN
-    -- It may read a commit that the standbys lack. This has its own commit wait for them, though it only reads.
-    IF (CASE WHEN EXISTS (SELECT FROM "switchback_leave_requests".unconfirmed) THEN "switchbackfn_leave_requests".is_unconfirmed(NULL) END) THEN
-      PERFORM pg_logical_emit_message(true, 'switchback', '');
-    END IF;
-  END IF;
-  RETURN "switchbackfn_leave_requests".begin_sql(placement);
 END $$;
 
 CREATE FUNCTION switchbacksql_leave_requests.copies_read(datasets text[]) RETURNS text
@@ -13413,12 +13623,11 @@ CREATE FUNCTION switchbacksql_leave_requests.enter(store text, shard integer, OU
     LANGUAGE plpgsql SECURITY DEFINER
     SET search_path TO 'pg_catalog', 'pg_temp'
     SET jit TO 'off'
-    AS $_$
+    AS $$
 DECLARE
-  _gate text := (SELECT min(gate) FROM (SELECT quote_ident(nspname) AS gate FROM pg_namespace
-WHERE nspname > 'switchbackgate_leave_requests_' AND nspname < 'switchbackgate_leave_requests_' || 'g' AND substr(nspname, length('switchbackgate_leave_requests_') + 1) ~ '^[0-9a-f]{7}$') g);
+  _gate text := "switchback_leave_requests".gate_of_session();
 BEGIN
-  PERFORM "switchback_leave_requests".require_shard(shard, store);
+  PERFORM "switchback_leave_requests".require_shard(shard, store), "switchbackfn_leave_requests".mark_as_port();
   -- pg_dump forbids views in its session. This call is a transaction of its own.
   PERFORM set_config(name, '', true) FROM (VALUES ('restrict_nonsystem_relation_kind')) v(name) WHERE current_setting(name, true) <> '';
   IF pg_is_in_recovery() THEN
@@ -13427,10 +13636,10 @@ BEGIN
   admission := "switchbackfn_leave_requests".standing_for_port() || jsonb_build_object(
     'gate', _gate || '.gate', 'has_neighbours', EXISTS (SELECT FROM "switchbacksql_leave_requests".neighbours()), 'keeps_new_tables', false, 'names_rows', false,
     'type_numbers', (SELECT md5(string_agg(digest, '' ORDER BY place, origin)) FROM "switchback_leave_requests".type_numbers WHERE home = tableoid),
-    'awaits_standbys', current_setting('synchronous_standby_names') <> '' AND current_setting('synchronous_commit') NOT IN ('off', 'local'),
     'commit_check', to_regtype('"switchbacksql_leave_requests"' || '.commit_check')::oid::bigint,
-    'checks_every_commit', false OR current_setting('synchronous_standby_names') <> ''
-                           OR current_setting('default_transaction_isolation') NOT LIKE 'read%committed');
+    'checks_reads', false OR current_setting('default_transaction_isolation') NOT LIKE 'read%committed',
+    -- For the routers of 0.7, which have no other way to meet a standby that is named later.
+    'checks_every_commit', true);
   -- Names go as hex, since the session may have any encoding.
   SELECT coalesce(json_object_agg(t.oid, encode(convert_to(format('%I.%I', nspname, t.typname), 'UTF8'), 'hex')), '{}'),
          -- The binary form of these holds other types' numbers.
@@ -13442,7 +13651,7 @@ BEGIN
   WHERE t.oid >= 16384 AND nspname !~ '^(switchback[a-z]*_|pg_)'
     AND NOT EXISTS (SELECT FROM pg_type e JOIN pg_class c ON c.oid = e.typrelid
                     WHERE e.oid = coalesce(nullif(t.typelem, 0), t.oid) AND c.relkind <> 'c');
-END $_$;
+END $$;
 
 CREATE FUNCTION switchbacksql_leave_requests.keep_locks() RETURNS void
     LANGUAGE plpgsql SECURITY DEFINER
@@ -13829,7 +14038,9 @@ CREATE FUNCTION switchbacksql_leave_requests.seal(_gaps bigint, _pass text, OUT 
     SET lc_monetary TO 'C'
     AS $$
 DECLARE
-  _numbers text := CASE WHEN true THEN "switchbackfn_leave_requests".untold_numbers() END;
+  -- No old shard draws again once a link is alone, and that link's sessions must not wait for another's.
+  _numbers text := CASE WHEN NOT true THEN NULL
+                        WHEN NOT EXISTS (SELECT FROM "switchbackmv_leave_requests".fences WHERE alone) THEN "switchbackfn_leave_requests".untold_numbers() END;
 BEGIN
   IF pg_current_xact_id_if_assigned() IS NULL AND _numbers IS NULL THEN
     RETURN;
@@ -13948,7 +14159,7 @@ BEGIN
   END IF;
   -- A few at a time. Hundreds come together, and each would get as much of the processors as the agent does.
   PERFORM set_config('lock_timeout', '12s', true), pg_advisory_xact_lock(1398227474, pg_backend_pid() % 4), set_config('lock_timeout', '100ms', true);
-  PERFORM pg_advisory_xact_lock_shared(1398227457, 1038803020), "switchbackfn_leave_requests".require_no_rewrite(tables, false) FROM "switchback_leave_requests".state;
+  PERFORM "switchback_leave_requests".share_structure(), "switchbackfn_leave_requests".require_no_rewrite(tables, false) FROM "switchback_leave_requests".state;
   _link := (SELECT min(link) FROM "switchbackmv_leave_requests".links);
   _keys := "switchbackfn_leave_requests".keys_between(NULL, NULL, 1);
   PERFORM "switchbackfn_leave_requests".warm_sealing(_link, _keys), "switchbackfn_leave_requests".read_out(_keys), "switchbackfn_leave_requests".bump('{}', 1), "switchbackfn_leave_requests".written_catalog();
@@ -13956,11 +14167,6 @@ BEGIN
 EXCEPTION WHEN SQLSTATE 'SB421' THEN
   NULL;
 END $$;
-
-CREATE AGGREGATE switchbacksql_leave_requests.begin(text) (
-    SFUNC = switchbacksql_leave_requests.begin_step,
-    STYPE = text
-);
 
 CREATE TABLE public.leave_requests (
     employee_id bigint NOT NULL,
@@ -14002,6 +14208,9 @@ CREATE UNLOGGED TABLE switchback_leave_requests.boot (
     CONSTRAINT boot_only_row_check CHECK (only_row)
 );
 
+CREATE VIEW switchback_leave_requests.carrier_lock AS
+ SELECT;
+
 CREATE TABLE switchback_leave_requests.columns (
     relation text NOT NULL,
     name text NOT NULL,
@@ -14025,6 +14234,9 @@ CREATE TABLE switchback_leave_requests.direct_writers (
     day date NOT NULL
 );
 
+CREATE VIEW switchback_leave_requests.fence_lock AS
+ SELECT;
+
 CREATE TABLE switchback_leave_requests.fences (
     slice integer NOT NULL,
     epoch bigint NOT NULL,
@@ -14038,6 +14250,12 @@ CREATE TABLE switchback_leave_requests.forms (
     form text[] NOT NULL,
     home oid
 );
+
+CREATE VIEW switchback_leave_requests.gate_lock AS
+ SELECT;
+
+CREATE VIEW switchback_leave_requests.hold_lock AS
+ SELECT;
 
 CREATE TABLE switchback_leave_requests.least_epoch (
     only_row boolean DEFAULT true NOT NULL,
@@ -14137,6 +14355,9 @@ CREATE TABLE switchback_leave_requests.state (
     CONSTRAINT state_only_row_check CHECK (only_row)
 );
 
+CREATE VIEW switchback_leave_requests.structure_lock AS
+ SELECT;
+
 CREATE TABLE switchback_leave_requests.told_types (
     login text NOT NULL,
     program text NOT NULL,
@@ -14179,6 +14400,9 @@ CREATE TABLE switchback_leave_requests.unvalidated (
 );
 
 ALTER TABLE ONLY switchback_leave_requests.unvalidated REPLICA IDENTITY FULL;
+
+CREATE VIEW switchback_leave_requests.unwrapped_lock AS
+ SELECT;
 
 CREATE TABLE switchback_leave_requests.versions (
     k1 bigint NOT NULL,
@@ -14682,8 +14906,7 @@ CREATE TABLE switchbackmv_leave_requests.links (
     round bigint DEFAULT 0 NOT NULL,
     round_fingerprint text,
     verified_round bigint DEFAULT 0 NOT NULL,
-    verdict_fingerprint text,
-    given_up_at bigint
+    verdict_fingerprint text
 );
 
 CREATE TABLE switchbackmv_leave_requests.misfits (
@@ -14762,6 +14985,9 @@ CREATE TABLE switchbackfn_leave_requests.late_posts (
 
 ALTER TABLE ONLY switchbackfn_leave_requests.late_posts REPLICA IDENTITY FULL;
 
+CREATE VIEW switchbackfn_leave_requests.link_0_lock AS
+ SELECT;
+
 CREATE TABLE switchbackfn_leave_requests.loads_carried (
     link integer NOT NULL,
     mark text NOT NULL,
@@ -14814,6 +15040,28 @@ CREATE VIEW switchbackfn_leave_requests.misplaced_triggers AS
            FROM acting acting_1
           GROUP BY acting_1.tgrelid
          HAVING (bool_or(acting_1.is_late) AND bool_or(acting_1.writes)))));
+
+CREATE VIEW switchbackfn_leave_requests.moving_family AS
+ WITH RECURSIVE family(relation, line) AS (
+         SELECT trigger_marks.relation,
+            ARRAY[(to_regclass(trigger_marks.relation))::oid] AS "array"
+           FROM switchback_leave_requests.trigger_marks
+          WHERE (trigger_marks.relation !~ '^"?switchback[a-z]*_'::text)
+        UNION ALL
+         SELECT family_1.relation,
+            (pg_inherits.inhrelid || family_1.line)
+           FROM (family family_1
+             JOIN pg_inherits ON ((pg_inherits.inhparent = family_1.line[1])))
+        )
+ SELECT family.relation,
+    family.line,
+    c.oid AS id,
+    c.xmin AS written_by,
+    c.relkind,
+    c.relispartition,
+    c.relfilenode
+   FROM (family
+     JOIN pg_class c ON ((c.oid = family.line[1])));
 
 CREATE TABLE switchbackfn_leave_requests.paid (
     link integer NOT NULL
@@ -14887,6 +15135,10 @@ CREATE TABLE switchbackfn_leave_requests.reading (
 );
 
 ALTER TABLE ONLY switchbackfn_leave_requests.reading REPLICA IDENTITY FULL;
+
+CREATE TABLE switchbackfn_leave_requests.ready_to_contract (
+    link integer NOT NULL
+);
 
 CREATE VIEW switchbackfn_leave_requests.record_keys AS
  SELECT "*VALUES*".column1 AS relation,
@@ -15063,6 +15315,13 @@ CREATE TABLE switchbackmv_leave_requests.captured_partitions (
     row_trigger oid NOT NULL
 );
 
+CREATE SEQUENCE switchbackmv_leave_requests.closings
+    START WITH 1
+    INCREMENT BY 1
+    NO MINVALUE
+    NO MAXVALUE
+    CACHE 1;
+
 CREATE TABLE switchbackmv_leave_requests.cuts (
     only_row boolean DEFAULT true NOT NULL,
     estimate bigint NOT NULL,
@@ -15076,12 +15335,6 @@ CREATE TABLE switchbackmv_leave_requests.decisions (
     xid bigint NOT NULL,
     place bigint,
     reached boolean DEFAULT false NOT NULL
-);
-
-CREATE TABLE switchbackmv_leave_requests.deploys (
-    id uuid NOT NULL,
-    follows integer,
-    record text
 );
 
 CREATE TABLE switchbackmv_leave_requests.deposits (
@@ -15213,7 +15466,6 @@ CREATE TABLE switchbackmv_leave_requests.move (
     objects jsonb NOT NULL,
     strays text NOT NULL,
     built boolean DEFAULT false NOT NULL,
-    indexed boolean DEFAULT false NOT NULL,
     CONSTRAINT move_only_row_check CHECK (only_row)
 );
 
@@ -15226,13 +15478,6 @@ CREATE TABLE switchbackmv_leave_requests.newcomers (
 
 CREATE TABLE switchbackmv_leave_requests.newcomers_due (
     relation text NOT NULL
-);
-
-CREATE TABLE switchbackmv_leave_requests.offered_deploy (
-    only_row boolean DEFAULT true NOT NULL,
-    id uuid NOT NULL,
-    record text,
-    CONSTRAINT offered_deploy_only_row_check CHECK (only_row)
 );
 
 CREATE TABLE switchbackmv_leave_requests.outbox (
@@ -15265,14 +15510,6 @@ CREATE TABLE switchbackmv_leave_requests.port_writers (
     serializable boolean NOT NULL
 );
 
-CREATE TABLE switchbackmv_leave_requests.preloaded (
-    link integer NOT NULL,
-    k1 bigint NOT NULL,
-    k2 bigint NOT NULL,
-    epoch bigint NOT NULL,
-    counter bigint NOT NULL
-);
-
 CREATE SEQUENCE switchbackmv_leave_requests.put_back_at
     START WITH 0
     INCREMENT BY 1
@@ -15296,11 +15533,7 @@ CREATE TABLE switchbackmv_leave_requests.ranges (
     copied_records bigint DEFAULT 0 NOT NULL,
     verified_to text[],
     verified boolean DEFAULT false NOT NULL,
-    verified_records bigint DEFAULT 0 NOT NULL,
-    loaded_to text[],
-    loaded boolean DEFAULT true NOT NULL,
-    loaded_under text,
-    agreed_in text
+    verified_records bigint DEFAULT 0 NOT NULL
 )
 WITH (fillfactor='50');
 
@@ -15913,6 +16146,9 @@ ALTER TABLE ONLY switchbackfn_leave_requests.loads_seen
 ALTER TABLE ONLY switchbackfn_leave_requests.paid
     ADD CONSTRAINT paid_pkey PRIMARY KEY (link);
 
+ALTER TABLE ONLY switchbackfn_leave_requests.ready_to_contract
+    ADD CONSTRAINT ready_to_contract_pkey PRIMARY KEY (link);
+
 ALTER TABLE ONLY switchbackfn_leave_requests.seen_origins
     ADD CONSTRAINT seen_origins_pkey PRIMARY KEY (relation, name, origin);
 
@@ -15945,9 +16181,6 @@ ALTER TABLE ONLY switchbackmv_leave_requests.cuts
 
 ALTER TABLE ONLY switchbackmv_leave_requests.decisions
     ADD CONSTRAINT decisions_pkey PRIMARY KEY (link, run, xid);
-
-ALTER TABLE ONLY switchbackmv_leave_requests.deploys
-    ADD CONSTRAINT deploys_pkey PRIMARY KEY (id);
 
 ALTER TABLE ONLY switchbackmv_leave_requests.deposits
     ADD CONSTRAINT deposits_pkey PRIMARY KEY (link, part);
@@ -16000,17 +16233,11 @@ ALTER TABLE ONLY switchbackmv_leave_requests.newcomers_due
 ALTER TABLE ONLY switchbackmv_leave_requests.newcomers
     ADD CONSTRAINT newcomers_pkey PRIMARY KEY (id);
 
-ALTER TABLE ONLY switchbackmv_leave_requests.offered_deploy
-    ADD CONSTRAINT offered_deploy_pkey PRIMARY KEY (only_row);
-
 ALTER TABLE ONLY switchbackmv_leave_requests.pass
     ADD CONSTRAINT pass_pkey PRIMARY KEY (pass);
 
 ALTER TABLE ONLY switchbackmv_leave_requests.port_writers
     ADD CONSTRAINT port_writers_pkey PRIMARY KEY (role, serializable);
-
-ALTER TABLE ONLY switchbackmv_leave_requests.preloaded
-    ADD CONSTRAINT preloaded_pkey PRIMARY KEY (link, k1, k2);
 
 ALTER TABLE ONLY switchbackmv_leave_requests.raised_blocks
     ADD CONSTRAINT raised_blocks_pkey PRIMARY KEY (name);

@@ -13,11 +13,11 @@ CREATE SCHEMA switchback_employees;
 
 CREATE SCHEMA switchbackex_employees;
 
-COMMENT ON SCHEMA switchbackex_employees IS '{"format":7,"amendment":0,"rules_owed":false,"values_owed":false,"of_earlier_release":false}';
+COMMENT ON SCHEMA switchbackex_employees IS '{"format":8,"amendment":0,"rules_owed":false,"values_owed":false,"of_earlier_release":false}';
 
 CREATE SCHEMA switchbackfn_employees;
 
-COMMENT ON SCHEMA switchbackfn_employees IS '{"format":7,"amendment":0,"rules_owed":false,"values_owed":false,"of_earlier_release":false}';
+COMMENT ON SCHEMA switchbackfn_employees IS '{"format":8,"amendment":0,"rules_owed":false,"values_owed":false,"of_earlier_release":false}';
 
 CREATE SCHEMA switchbackgate_employees_xxxxxxx;
 
@@ -107,9 +107,6 @@ CREATE FUNCTION switchbacksql_employees.meet_standbys() RETURNS boolean
     AS $$
 BEGIN
   PERFORM "switchbacksql_employees".before_commit();
-  IF current_setting('synchronous_commit') NOT IN ('off', 'local') THEN
-    RAISE INFO SQLSTATE 'SB009' USING MESSAGE = 'switchback: the server has synchronous standbys';
-  END IF;
   RETURN true;
 END $$;
 
@@ -123,6 +120,82 @@ END);
 CREATE DOMAIN switchbacksql_employees.latch AS boolean
 	CONSTRAINT latch CHECK (true);
 
+CREATE FUNCTION switchback_employees.gate_of_session() RETURNS text
+    LANGUAGE plpgsql STABLE
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    AS $_$
+BEGIN
+  RETURN (SELECT gate FROM (SELECT quote_ident(nspname) AS gate FROM pg_namespace
+WHERE nspname > 'switchbackgate_employees_' AND nspname < 'switchbackgate_employees_' || 'g' AND substr(nspname, length('switchbackgate_employees_') + 1) ~ '^[0-9a-f]{7}$') g
+          ORDER BY has_table_privilege(coalesce(nullif(current_setting('role'), 'none'), session_user), to_regclass(gate || '.gate'), 'INSERT') IS NOT TRUE,
+                   "switchback_employees".is_guarded(gate) IS NOT TRUE, gate LIMIT 1);
+END $_$;
+
+CREATE FUNCTION switchback_employees.grants_due(_gate text) RETURNS SETOF text
+    LANGUAGE plpgsql STABLE
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    AS $$
+BEGIN
+  RETURN QUERY
+  WITH users AS MATERIALIZED (SELECT oid FROM pg_roles r
+    WHERE CASE WHEN rolcanlogin AND NOT has_schema_privilege(r.oid, '"switchback_employees"'::regnamespace, 'CREATE') THEN "switchback_employees".has_rights(oid) END),
+  wanted AS (SELECT r.oid FROM pg_roles r WHERE NOT rolsuper AND rolname !~ '^pg_'
+               AND CASE WHEN EXISTS (SELECT FROM users u WHERE pg_has_role(u.oid, r.oid, 'MEMBER')) THEN true ELSE NOT rolcanlogin AND "switchback_employees".has_rights(r.oid) END),
+  gate AS (SELECT relowner, relacl FROM pg_class WHERE oid = to_regclass(_gate || '.gate')),
+  given AS (SELECT grantee AS oid FROM gate, aclexplode(relacl))
+  SELECT format(CASE WHEN given.oid IS NULL THEN 'GRANT INSERT ON %s.gate TO %s' ELSE 'REVOKE ALL ON %s.gate FROM %s' END, _gate,
+                CASE oid WHEN 0 THEN 'PUBLIC' ELSE oid::regrole::text END)
+  FROM wanted FULL JOIN given USING (oid), gate WHERE (wanted.oid IS NULL OR given.oid IS NULL) AND oid <> relowner;
+END $$;
+
+CREATE FUNCTION switchback_employees.guard_locks() RETURNS void
+    LANGUAGE plpgsql
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    SET check_function_bodies TO 'off'
+    AS $$
+DECLARE
+  _function oid;
+  _definition text;
+  _call text[];
+BEGIN
+  FOR _function IN
+    SELECT p.oid FROM pg_depend d JOIN pg_proc p ON (p.tableoid, p.oid) = (d.classid, d.objid)
+    WHERE d.refclassid = 'pg_namespace'::regclass AND d.refobjid IN (to_regnamespace('"switchbackfn_employees"'), to_regnamespace('"switchbacksql_employees"'), to_regnamespace('"switchbackmv_employees"'), to_regnamespace('"switchbackix_employees"'))
+      AND strpos(coalesce(pg_get_function_sqlbody(p.oid), prosrc), 'advisory_xact_lock') > 0
+  LOOP
+    _definition := pg_get_functiondef(_function);
+    FOREACH _call SLICE 1 IN ARRAY ARRAY[ARRAY['pg_advisory_xact_lock_shared(1398227456, 490336133)', '"switchback_employees".share_fence()']::text[], ARRAY['pg_advisory_xact_lock(1398227456, 490336133)', '"switchback_employees".lock_fence()']::text[], ARRAY['pg_advisory_xact_lock_shared(1398227457, 490336133)', '"switchback_employees".share_structure()']::text[], ARRAY['pg_advisory_xact_lock(1398227457, 490336133)', '"switchback_employees".lock_structure()']::text[], ARRAY['pg_advisory_xact_lock_shared(1398227458, 490336133)', '"switchback_employees".share_hold()']::text[], ARRAY['pg_advisory_xact_lock(1398227458, 490336133)', '"switchback_employees".lock_hold()']::text[], ARRAY['pg_advisory_xact_lock_shared(1398227460, 490336133)', '"switchback_employees".share_carrier()']::text[], ARRAY['pg_advisory_xact_lock(1398227460, 490336133)', '"switchback_employees".lock_carrier()']::text[], ARRAY['pg_advisory_xact_lock_shared(1398227461, 490336133)', '"switchback_employees".share_unwrapped()']::text[], ARRAY['pg_advisory_xact_lock(1398227461, 490336133)', '"switchback_employees".lock_unwrapped()']::text[], ARRAY['pg_advisory_xact_lock_shared(1398227488, 490336133)', '"switchback_employees".share_gate()']::text[], ARRAY['pg_advisory_xact_lock(1398227488, 490336133)', '"switchback_employees".lock_gate()']::text[], ARRAY['pg_try_advisory_xact_lock_shared(1398227460, 490336133)', '"switchback_employees".try_share_carrier()']::text[]] LOOP
+      _definition := replace(replace(_definition, 'pg_catalog.' || _call[1], _call[2]), _call[1], _call[2]);
+    END LOOP;
+    IF _definition <> pg_get_functiondef(_function) THEN
+      -- Two sessions that replace one function would fail each other.
+      PERFORM FROM "switchback_employees".state FOR NO KEY UPDATE;
+      EXECUTE _definition;
+    END IF;
+  END LOOP;
+END $$;
+
+CREATE FUNCTION switchback_employees.has_rights(_role oid) RETURNS boolean
+    LANGUAGE plpgsql STABLE
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    SET jit TO 'off'
+    AS $$
+BEGIN
+  RETURN (
+    WITH tables(id) AS (SELECT m.id FROM "switchback_employees".state s, unnest(s.tables) name,
+                          LATERAL (SELECT to_regclass(name) UNION SELECT relid FROM pg_partition_tree(to_regclass(name))) m(id)),
+    users AS MATERIALIZED (
+      SELECT oid FROM pg_roles r WHERE has_schema_privilege(r.oid, '"switchback_employees"'::regnamespace, 'CREATE') OR EXISTS (SELECT FROM tables WHERE (has_any_column_privilege(r.oid, id, 'SELECT, INSERT, UPDATE') OR has_table_privilege(r.oid, id, 'DELETE, TRUNCATE')))),
+    acting AS (SELECT oid FROM pg_roles WHERE pg_has_role(_role, oid, 'MEMBER')),
+    ways AS (SELECT * FROM (SELECT tableoid AS catalog, oid AS id, relnamespace AS schema, relowner AS owner FROM pg_class WHERE relkind IN ('r', 'p', 'v')
+                            UNION ALL SELECT tableoid, oid, pronamespace, proowner FROM pg_proc WHERE prosecdef) o
+             WHERE id >= 16384 AND owner IN (TABLE users) AND schema::regnamespace::text !~ '^"?switchback[a-z]*_'
+               AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (catalog, id, 'e')))
+    SELECT EXISTS (SELECT FROM acting WHERE oid IN (TABLE users)) OR EXISTS (
+      SELECT FROM acting r, ways WHERE has_schema_privilege(r.oid, schema, 'USAGE')
+        AND CASE catalog WHEN 'pg_proc'::regclass THEN has_function_privilege(r.oid, id, 'EXECUTE') ELSE (has_any_column_privilege(r.oid, id, 'SELECT, INSERT, UPDATE') OR has_table_privilege(r.oid, id, 'DELETE, TRUNCATE')) END));
+END $$;
+
 CREATE FUNCTION switchback_employees.if_watched(_fences regclass, _armed_by text) RETURNS regclass
     LANGUAGE plpgsql IMMUTABLE
     AS $$
@@ -133,6 +206,41 @@ END $$;
 CREATE FUNCTION switchback_employees.is_at_home(token text) RETURNS boolean
     LANGUAGE sql STABLE
     AS $$SELECT '"switchback_employees".boot'::pg_catalog.regclass::pg_catalog.oid OPERATOR(pg_catalog.=) xxx::pg_catalog.oid AND token OPERATOR(pg_catalog.<>) '' AND pg_catalog.starts_with(pg_catalog.pg_relation_filepath("switchback_employees".if_watched('"switchback_employees".fences', 'xxx')), 'base/13573/') IS TRUE$$;
+
+CREATE FUNCTION switchback_employees.is_guarded(_gate text) RETURNS boolean
+    LANGUAGE plpgsql STABLE
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    AS $$
+BEGIN
+  RETURN NOT has_table_privilege('public', to_regclass(_gate || '.gate'), 'INSERT');
+END $$;
+
+CREATE FUNCTION switchback_employees.is_held_by(_gate text, _users boolean) RETURNS boolean
+    LANGUAGE plpgsql
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    AS $$
+BEGIN
+  PERFORM pg_stat_clear_snapshot();
+  RETURN EXISTS (
+    SELECT FROM (SELECT DISTINCT usesysid FROM pg_locks l LEFT JOIN pg_stat_activity USING (pid)
+                 WHERE relation = to_regclass(_gate || '.gate') AND l.database = (SELECT oid FROM pg_database WHERE datname = current_database())
+                   AND pid IS DISTINCT FROM pg_backend_pid() OFFSET 0) holder
+    WHERE (usesysid IS NULL OR "switchback_employees".has_rights(usesysid)) = _users);
+END $$;
+
+CREATE FUNCTION switchback_employees.is_left_to_strangers(_gate text) RETURNS boolean
+    LANGUAGE plpgsql
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    AS $_$
+DECLARE
+  _guarded text := (SELECT min(gate) FROM (SELECT * FROM (SELECT quote_ident(nspname) AS gate FROM pg_namespace
+WHERE nspname > 'switchbackgate_employees_' AND nspname < 'switchbackgate_employees_' || 'g' AND substr(nspname, length('switchbackgate_employees_') + 1) ~ '^[0-9a-f]{7}$') g OFFSET 0) g WHERE "switchback_employees".is_guarded(gate));
+BEGIN
+  IF _guarded IS NULL OR "switchback_employees".is_guarded(_gate) THEN
+    RETURN false;
+  END IF;
+  RETURN NOT EXISTS (SELECT FROM "switchback_employees".grants_due(_guarded)) AND NOT "switchback_employees".is_held_by(_gate, true);
+END $_$;
 
 CREATE FUNCTION switchback_employees.is_watched_now(_fences regclass, _armed_by text) RETURNS boolean
     LANGUAGE plpgsql
@@ -161,6 +269,102 @@ BEGIN
   RETURN NULL;
 END $$;
 
+CREATE FUNCTION switchback_employees.lock_carrier() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  LOCK "switchback_employees".carrier_lock IN EXCLUSIVE MODE;
+  IF NOT pg_catalog.pg_try_advisory_xact_lock(1398227460, 490336133) THEN
+    PERFORM "switchback_employees".outwait_users(1398227460, 490336133, false, true);
+  END IF;
+END $$;
+
+CREATE FUNCTION switchback_employees.lock_fence() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  LOCK "switchback_employees".fence_lock IN EXCLUSIVE MODE;
+  IF NOT pg_catalog.pg_try_advisory_xact_lock(1398227456, 490336133) THEN
+    PERFORM "switchback_employees".outwait_users(1398227456, 490336133, false, true);
+  END IF;
+END $$;
+
+CREATE FUNCTION switchback_employees.lock_gate() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  LOCK "switchback_employees".gate_lock IN EXCLUSIVE MODE;
+  IF NOT pg_catalog.pg_try_advisory_xact_lock(1398227488, 490336133) THEN
+    PERFORM "switchback_employees".outwait_users(1398227488, 490336133, false, true);
+  END IF;
+END $$;
+
+CREATE FUNCTION switchback_employees.lock_hold() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  LOCK "switchback_employees".hold_lock IN EXCLUSIVE MODE;
+  IF NOT pg_catalog.pg_try_advisory_xact_lock(1398227458, 490336133) THEN
+    PERFORM "switchback_employees".outwait_users(1398227458, 490336133, false, true);
+  END IF;
+END $$;
+
+CREATE FUNCTION switchback_employees.lock_structure() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  LOCK "switchback_employees".structure_lock IN EXCLUSIVE MODE;
+  IF NOT pg_catalog.pg_try_advisory_xact_lock(1398227457, 490336133) THEN
+    PERFORM "switchback_employees".outwait_users(1398227457, 490336133, false, true);
+  END IF;
+END $$;
+
+CREATE FUNCTION switchback_employees.lock_unwrapped() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  LOCK "switchback_employees".unwrapped_lock IN EXCLUSIVE MODE;
+  IF NOT pg_catalog.pg_try_advisory_xact_lock(1398227461, 490336133) THEN
+    PERFORM "switchback_employees".outwait_users(1398227461, 490336133, false, true);
+  END IF;
+END $$;
+
+CREATE FUNCTION switchback_employees.outwait_users(_class integer, _key integer, _shared boolean, _waits boolean, _is_whole boolean DEFAULT false) RETURNS boolean
+    LANGUAGE plpgsql
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    SET jit TO 'off'
+    AS $$
+DECLARE
+  _until timestamptz := clock_timestamp() + nullif(current_setting('lock_timeout')::interval, '0');
+  _whole bigint := _class::bigint << 32 | _key;
+  _has_user boolean;
+  _has_stranger boolean;
+BEGIN
+  LOOP
+    PERFORM pg_stat_clear_snapshot();
+    SELECT bool_or(counts), bool_or(NOT counts) INTO _has_user, _has_stranger FROM (
+      SELECT CASE WHEN usesysid IS NULL THEN true WHEN has_schema_privilege(usesysid, '"switchback_employees"'::regnamespace, 'CREATE') THEN true
+                  ELSE mode = 'ShareLock' AND "switchback_employees".has_rights(usesysid) END AS counts
+      FROM pg_locks l LEFT JOIN pg_stat_activity USING (pid)
+      WHERE locktype = 'advisory' AND (classid, objid, objsubid) = (_class::oid, _key::oid, CASE WHEN _is_whole THEN 1 ELSE 2 END) AND pid IS DISTINCT FROM pg_backend_pid()
+        AND l.database = (SELECT oid FROM pg_database WHERE datname = current_database()) AND (mode = 'ExclusiveLock' OR NOT _shared)
+      GROUP BY usesysid, mode) others;
+    IF NOT _has_user OR (CASE WHEN _is_whole THEN pg_try_advisory_xact_lock(_whole)
+                              WHEN _shared THEN pg_try_advisory_xact_lock_shared(_class, _key) ELSE pg_try_advisory_xact_lock(_class, _key) END) THEN
+      RETURN true;
+    ELSIF NOT _waits THEN
+      RETURN false;
+    ELSIF NOT _has_stranger THEN
+      PERFORM CASE WHEN _is_whole THEN pg_advisory_xact_lock(_whole)
+                   WHEN _shared THEN pg_advisory_xact_lock_shared(_class, _key) ELSE pg_advisory_xact_lock(_class, _key) END;
+      RETURN true;
+    ELSIF clock_timestamp() > _until THEN
+      RAISE lock_not_available USING MESSAGE = 'canceling statement due to lock timeout';
+    END IF;
+    PERFORM pg_sleep(0.01);
+  END LOOP;
+END $$;
+
 CREATE FUNCTION switchback_employees.require_shard(_number integer, _store text DEFAULT 'main'::text) RETURNS boolean
     LANGUAGE plpgsql
     AS $$
@@ -170,6 +374,76 @@ BEGIN
       HINT = 'Send each row to the shard that its placement names, and see that this connection leads there.';
   END IF;
   RETURN true;
+END $$;
+
+CREATE FUNCTION switchback_employees.share_carrier() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  LOCK "switchback_employees".carrier_lock IN ROW SHARE MODE;
+  IF NOT pg_catalog.pg_try_advisory_xact_lock_shared(1398227460, 490336133) THEN
+    PERFORM "switchback_employees".outwait_users(1398227460, 490336133, true, true);
+  END IF;
+END $$;
+
+CREATE FUNCTION switchback_employees.share_fence() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  LOCK "switchback_employees".fence_lock IN ROW SHARE MODE;
+  IF NOT pg_catalog.pg_try_advisory_xact_lock_shared(1398227456, 490336133) THEN
+    PERFORM "switchback_employees".outwait_users(1398227456, 490336133, true, true);
+  END IF;
+END $$;
+
+CREATE FUNCTION switchback_employees.share_gate() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  LOCK "switchback_employees".gate_lock IN ROW SHARE MODE;
+  IF NOT pg_catalog.pg_try_advisory_xact_lock_shared(1398227488, 490336133) THEN
+    PERFORM "switchback_employees".outwait_users(1398227488, 490336133, true, true);
+  END IF;
+END $$;
+
+CREATE FUNCTION switchback_employees.share_hold() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  LOCK "switchback_employees".hold_lock IN ROW SHARE MODE;
+  IF NOT pg_catalog.pg_try_advisory_xact_lock_shared(1398227458, 490336133) THEN
+    PERFORM "switchback_employees".outwait_users(1398227458, 490336133, true, true);
+  END IF;
+END $$;
+
+CREATE FUNCTION switchback_employees.share_structure() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  LOCK "switchback_employees".structure_lock IN ROW SHARE MODE;
+  IF NOT pg_catalog.pg_try_advisory_xact_lock_shared(1398227457, 490336133) THEN
+    PERFORM "switchback_employees".outwait_users(1398227457, 490336133, true, true);
+  END IF;
+END $$;
+
+CREATE FUNCTION switchback_employees.share_unwrapped() RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  LOCK "switchback_employees".unwrapped_lock IN ROW SHARE MODE;
+  IF NOT pg_catalog.pg_try_advisory_xact_lock_shared(1398227461, 490336133) THEN
+    PERFORM "switchback_employees".outwait_users(1398227461, 490336133, true, true);
+  END IF;
+END $$;
+
+CREATE FUNCTION switchback_employees.try_share_carrier() RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  LOCK "switchback_employees".carrier_lock IN ROW SHARE MODE NOWAIT;
+  RETURN pg_catalog.pg_try_advisory_xact_lock_shared(1398227460, 490336133) OR "switchback_employees".outwait_users(1398227460, 490336133, true, false);
+EXCEPTION WHEN lock_not_available THEN
+  RETURN false;
 END $$;
 
 CREATE FUNCTION switchback_employees.zone() RETURNS text
@@ -290,24 +564,6 @@ BEGIN
   END IF;
 END $$;
 
-CREATE FUNCTION switchbackfn_employees.begin_sql(_placement text) RETURNS text
-    LANGUAGE plpgsql
-    AS $$
-BEGIN
-  PERFORM pg_advisory_xact_lock_shared(1398227456, 490336133), set_config('switchback.wrapped_490336133', 'all', true);
-  IF (SELECT generation FROM "switchback_employees".state) IS DISTINCT FROM 2 THEN
-    RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: the layouts have just changed', HINT = 'Retry the transaction.';
-  END IF;
-  -- Its disk may be from before a move began, and then nothing on it tells of the other store.
-  IF NOT EXISTS (SELECT FROM "switchback_employees".boot WHERE admitted AND started_at = pg_postmaster_start_time() AND "switchback_employees".is_at_home(token)) THEN
-    RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: the server has restarted, and waits for the controllers to readmit it';
-  END IF;
-  IF to_regproc('"switchbackix_employees"' || '.ticket') IS NOT NULL THEN
-    RETURN "switchbackix_employees".ticket()::jsonb || '{"only_for_writers": true}';
-  END IF;
-  RETURN NULL;
-END $$;
-
 CREATE FUNCTION switchbackfn_employees.begin_statement() RETURNS trigger
     LANGUAGE plpgsql
     AS $$
@@ -356,8 +612,8 @@ CREATE FUNCTION switchbackfn_employees.capture_mark(_table oid) RETURNS text
     LANGUAGE sql STABLE
     AS $$
   SELECT string_agg(concat_ws(' ', oid, xmin, tgenabled), ',' ORDER BY oid) FROM pg_trigger WHERE tgrelid = _table AND tgname LIKE '%switchback\_%'
-    -- A landing makes that one, and drops it again before it commits.
-    AND tgname <> 'switchback_lent'
+    -- A landing makes the first, and drops it again before it commits. The second comes as a migration is removed.
+    AND tgname NOT IN ('switchback_lent', 'switchback_late_values')
 $$;
 
 CREATE FUNCTION switchbackfn_employees.catalog_mark(_objects oid[], _words name[]) RETURNS text
@@ -414,6 +670,10 @@ BEGIN
   UNION ALL SELECT refobjid::text, objid::text FROM pg_depend
             WHERE (refclassid, classid) = ('pg_namespace'::regclass, 'pg_proc'::regclass) AND refobjid = ANY (ARRAY[to_regnamespace('"switchbackix_employees"')::oid])) r(subject, version));
 END $$;
+
+CREATE FUNCTION switchbackfn_employees.claims_port() RETURNS boolean
+    LANGUAGE sql STABLE
+    RETURN (NOT (current_setting('switchback.port'::text, true) IS DISTINCT FROM 'on'::text));
 
 CREATE FUNCTION switchbackfn_employees.clock_word(_sql text) RETURNS text
     LANGUAGE plpgsql STABLE
@@ -486,7 +746,7 @@ CREATE FUNCTION switchbackfn_employees.collect_tombstones(_from text[], _size in
     AS $$
 #variable_conflict use_column
 DECLARE
-  _ignored text := pg_advisory_xact_lock_shared(1398227457, 490336133);
+  _ignored text := "switchback_employees".share_structure();
   _after "switchbackfn_employees".key := ("switchbackfn_employees".keys_of(_from))[1];
   _upto "switchbackfn_employees".key;
   _keys "switchbackfn_employees".key[];
@@ -504,7 +764,7 @@ UNION ALL (SELECT t.* FROM "switchback_employees".versions t WHERE _after.k1 IS 
   _spent := ARRAY(SELECT ROW(k1)::"switchbackfn_employees".key FROM "switchback_employees".versions WHERE ctid = ANY (ARRAY(SELECT unnest("switchbackfn_employees".spent(_keys)))));
   IF _spent <> '{}' THEN
     -- A writer that has read a tombstone's counter must not find another writer's equal counter in its place.
-    PERFORM pg_advisory_xact_lock(1398227456, 490336133), set_config('synchronous_commit', 'off', true);
+    PERFORM "switchback_employees".lock_fence(), set_config('synchronous_commit', 'off', true);
     -- Once an index has the delete, its own tombstone refuses late writes. Until then the delete needs its version.
     -- Until a checkpoint has passed it, a restart of the index may have it sent again.
     IF to_regnamespace('"switchbackix_employees"') IS NOT NULL THEN
@@ -581,7 +841,7 @@ BEGIN
   _records := "switchbackfn_employees".load_neighbours(_keys);
 
   -- A hold point: whoever has this lock stops the copy between its read and its claim.
-  _ignored := pg_advisory_xact_lock_shared(1398227458, 490336133);
+  _ignored := "switchback_employees".share_hold();
   _ignored := set_config('lock_timeout', '20ms', true);
 
   -- The guard. Every write since mirroring began has marked its version row, so a record whose row can still be
@@ -636,6 +896,23 @@ BEGIN
     WHERE NOT granted AND began + _due + _slack > clock_timestamp()
       AND (began + _due - _slack < clock_timestamp() + current_setting('lock_timeout')::interval
            OR transactionid IN (SELECT transactionid FROM held WHERE granted AND pid = pg_backend_pid())));
+END $$;
+
+CREATE FUNCTION switchbackfn_employees.could_trade_now() RETURNS boolean
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RETURN EXISTS (
+    SELECT FROM (VALUES (to_regclass('public.employees'), ARRAY['id']::text[]), (to_regclass('public.pay_periods'), ARRAY['employee_id']::text[])) own(id, key) JOIN pg_index ON indrelid = own.id
+    WHERE own.id <> ALL (ARRAY['public.employees']::text[]::regclass[])
+      AND (indisexclusion OR indisunique AND ("switchbackfn_employees".column_names(indrelid, (indkey::smallint[])[:indnkeyatts - 1]) @> own.key) IS NOT TRUE));
+END $$;
+
+CREATE FUNCTION switchbackfn_employees.could_trade_when_planned() RETURNS boolean
+    LANGUAGE plpgsql IMMUTABLE
+    AS $$
+BEGIN
+  RETURN "switchbackfn_employees".could_trade_now();
 END $$;
 
 CREATE FUNCTION switchbackfn_employees.cut_keys(OUT _records bigint, OUT _bounds switchbackfn_employees.key[]) RETURNS record
@@ -938,7 +1215,7 @@ CREATE FUNCTION switchbackfn_employees.enter() RETURNS boolean
 DECLARE
   _open boolean;
 BEGIN
-  PERFORM pg_advisory_xact_lock_shared(1398227456, 490336133);
+  PERFORM "switchback_employees".share_fence();
   IF current_setting('transaction_isolation') IN ('read committed', 'read uncommitted') THEN
     SELECT open INTO _open FROM "switchback_employees".fences WHERE slice = 0;
   ELSE
@@ -957,7 +1234,7 @@ CREATE FUNCTION switchbackfn_employees.enter_mirror() RETURNS boolean
     LANGUAGE plpgsql
     AS $$
 BEGIN
-  PERFORM pg_advisory_xact_lock_shared(1398227457, 490336133);
+  PERFORM "switchback_employees".share_structure();
 
   RETURN EXISTS (SELECT FROM "switchback_employees".mirror WHERE layout = 2);
 END $$;
@@ -1193,6 +1470,9 @@ BEGIN
     FROM own JOIN pg_attribute ON attrelid = own.id AND attnum > 0 AND NOT attisdropped
     WHERE (SELECT bool_and(columns = ARRAY(
              SELECT attname::text FROM pg_attribute WHERE attrelid = id AND attnum > 0 AND NOT attisdropped AND attgenerated = '' ORDER BY attnum)) FROM own)
+      AND (SELECT bool_and(relkind = 'r' AND NOT relispartition AND (
+             SELECT bool_and(attlen > 0 OR attstorage <> 'p') AND sum(CASE WHEN attlen > 0 THEN attlen ELSE 24 END + 7) < 7800
+             FROM pg_attribute WHERE attrelid = id AND attnum > 0 AND NOT attisdropped)) FROM own JOIN pg_class c ON c.oid = id)
       AND NOT EXISTS (SELECT FROM own, unnest('{INSERT,UPDATE,DELETE}'::text[]) verb WHERE NOT has_table_privilege(id, verb))
       AND NOT EXISTS (SELECT FROM checks WHERE NOT convalidated OR conbin::text ~ 'SQLVALUEFUNCTION' OR EXISTS (
             SELECT FROM regexp_matches(conbin::text, 'funcid (\d+)', 'g') m JOIN pg_proc p ON p.oid = m[1]::oid WHERE provolatile <> 'i'))
@@ -1208,29 +1488,6 @@ CREATE FUNCTION switchbackfn_employees.folding_rules_when_planned() RETURNS smal
 BEGIN
   RETURN "switchbackfn_employees".folding_rules_now();
 END $$;
-
-CREATE FUNCTION switchbackfn_employees.follow_standbys() RETURNS void
-    LANGUAGE plpgsql
-    SET lock_timeout TO '200ms'
-    AS $_$
-DECLARE
-  _gate text;
-  _name text;
-BEGIN
-  PERFORM set_config('synchronous_commit', 'local', true), pg_advisory_xact_lock(1398227488, 490336133);
-  FOR _gate IN SELECT quote_ident(nspname) AS gate FROM pg_namespace
-WHERE nspname > 'switchbackgate_employees_' AND nspname < 'switchbackgate_employees_' || 'g' AND substr(nspname, length('switchbackgate_employees_') + 1) ~ '^[0-9a-f]{7}$' LOOP
-    _name := regexp_replace(_gate, '.([0-9a-f]{6}"?)$', CASE current_setting('synchronous_standby_names') WHEN '' THEN '0' ELSE '8' END || '\1');
-    CONTINUE WHEN _name = _gate;
-    EXECUTE format('ALTER SCHEMA %s RENAME TO %s', _gate, _name);
-  END LOOP;
-EXCEPTION WHEN OTHERS THEN
-  IF SQLSTATE <> '55P03' AND -- Null if there is none. It changes with any of them.
-(SELECT string_agg(concat_ws(' ', e.oid, e.xmin, p.xmin), ',' ORDER BY e.oid) FROM pg_event_trigger e JOIN pg_proc p ON p.oid = e.evtfoid
- WHERE e.evtenabled IN ('O', 'A') AND e.evtevent <> 'login') IS NULL THEN
-    RAISE;
-  END IF;
-END $_$;
 
 CREATE FUNCTION switchbackfn_employees.forward_postponed() RETURNS void
     LANGUAGE plpgsql
@@ -1249,6 +1506,41 @@ GROUP BY n / 500 ORDER BY n / 500 LOOP
     PERFORM "switchbackfn_employees".mirror_forward(_some, "switchbackfn_employees".load_old(_some));
   END LOOP;
 END $$;
+
+CREATE FUNCTION switchbackfn_employees.guard_gate() RETURNS void
+    LANGUAGE plpgsql
+    SET search_path TO 'pg_catalog', 'pg_temp'
+    SET lock_timeout TO '200ms'
+    AS $_$
+DECLARE
+  _guarded text;
+  _statement text;
+  _has_changed boolean := false;
+BEGIN
+  IF NOT EXISTS (SELECT FROM (SELECT * FROM (SELECT quote_ident(nspname) AS gate FROM pg_namespace
+WHERE nspname > 'switchbackgate_employees_' AND nspname < 'switchbackgate_employees_' || 'g' AND substr(nspname, length('switchbackgate_employees_') + 1) ~ '^[0-9a-f]{7}$') g OFFSET 0) g WHERE "switchback_employees".is_held_by(gate, false)) THEN
+    RETURN;
+  END IF;
+  PERFORM set_config('synchronous_commit', 'local', true), "switchback_employees".lock_gate();
+  _guarded := (SELECT min(gate) FROM (SELECT * FROM (SELECT quote_ident(nspname) AS gate FROM pg_namespace
+WHERE nspname > 'switchbackgate_employees_' AND nspname < 'switchbackgate_employees_' || 'g' AND substr(nspname, length('switchbackgate_employees_') + 1) ~ '^[0-9a-f]{7}$') g OFFSET 0) g WHERE "switchback_employees".is_guarded(gate));
+  IF _guarded IS NULL THEN
+    _guarded := "switchbackfn_employees".new_gate_name();
+    _has_changed := true;
+    EXECUTE format('CREATE SCHEMA %s; CREATE VIEW %1$s.gate AS SELECT; GRANT USAGE ON SCHEMA %1$s TO PUBLIC; REVOKE ALL ON %1$s.gate FROM PUBLIC', _guarded);
+  END IF;
+  FOR _statement IN SELECT "switchback_employees".grants_due(_guarded) LOOP
+    _has_changed := true;
+    EXECUTE _statement;
+  END LOOP;
+  PERFORM "switchbackfn_employees".turn_gate(true) WHERE _has_changed;
+EXCEPTION WHEN OTHERS THEN
+  IF SQLSTATE <> '55P03' AND -- Null if there is none. It changes with any of them.
+(SELECT string_agg(concat_ws(' ', e.oid, e.xmin, p.xmin), ',' ORDER BY e.oid) FROM pg_event_trigger e JOIN pg_proc p ON p.oid = e.evtfoid
+ WHERE e.evtenabled IN ('O', 'A') AND e.evtevent <> 'login') IS NULL THEN
+    RAISE;
+  END IF;
+END $_$;
 
 CREATE FUNCTION switchbackfn_employees.hand_over(k switchbackfn_employees.key, r switchbackfn_employees.record) RETURNS text[]
     LANGUAGE plpgsql STABLE
@@ -1381,7 +1673,7 @@ END $$;
 
 CREATE FUNCTION switchbackfn_employees.is_agent() RETURNS boolean
     LANGUAGE sql STABLE
-    RETURN (current_setting('application_name'::text) = 'switchback'::text);
+    RETURN ((current_setting('application_name'::text) = 'switchback'::text) AND has_schema_privilege(CASE WHEN (current_setting('role'::text) = 'none'::text) THEN SESSION_USER ELSE (current_setting('role'::text))::name END, (to_regnamespace('"switchback_employees"'::text))::oid, 'CREATE'::text));
 
 CREATE FUNCTION switchbackfn_employees.is_bypassed() RETURNS boolean
     LANGUAGE plpgsql
@@ -1439,10 +1731,6 @@ CREATE FUNCTION switchbackfn_employees.is_plain_when_planned() RETURNS boolean
 BEGIN
   RETURN "switchbackfn_employees".is_plain_now();
 END $$;
-
-CREATE FUNCTION switchbackfn_employees.is_port() RETURNS boolean
-    LANGUAGE sql STABLE
-    RETURN (NOT (current_setting('switchback.port'::text, true) IS DISTINCT FROM 'on'::text));
 
 CREATE FUNCTION switchbackfn_employees.is_quiet(_name text) RETURNS boolean
     LANGUAGE plpgsql IMMUTABLE
@@ -1510,10 +1798,6 @@ BEGIN
   END IF;
   RETURN "switchbackfn_employees".passes_statement_triggers(_table);
 END $$;
-
-CREATE FUNCTION switchbackfn_employees.is_wrapper() RETURNS boolean
-    LANGUAGE sql STABLE
-    RETURN (NOT (current_setting('switchback.wrapper'::text, true) IS DISTINCT FROM 'on'::text));
 
 CREATE FUNCTION switchbackfn_employees.keeping_new_rows(_keys switchbackfn_employees.key[], _records switchbackfn_employees.record[]) RETURNS switchbackfn_employees.key[]
     LANGUAGE plpgsql
@@ -1635,7 +1919,7 @@ DECLARE
   _listed integer := 0;
   _passed integer := 0;
   _result "switchbackfn_employees".result;
-  _ignored text := pg_advisory_xact_lock_shared(1398227457, 490336133);
+  _ignored text := "switchback_employees".share_structure();
 BEGIN
   PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.employees', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)"', 'public.pay_periods', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"']::text[]) FROM (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" WHERE false UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" WHERE false) locked LIMIT 0;
   IF current_setting('synchronous_standby_names') <> '' THEN
@@ -1835,6 +2119,7 @@ DECLARE
 BEGIN
   FOR _gate IN SELECT quote_ident(nspname) AS gate FROM pg_namespace
 WHERE nspname > 'switchbackgate_employees_' AND nspname < 'switchbackgate_employees_' || 'g' AND substr(nspname, length('switchbackgate_employees_') + 1) ~ '^[0-9a-f]{7}$' LOOP
+    CONTINUE WHEN "switchback_employees".is_left_to_strangers(_gate);
     EXECUTE format('LOCK %s.gate IN SHARE ROW EXCLUSIVE MODE', _gate);
   END LOOP;
 EXCEPTION WHEN invalid_schema_name THEN
@@ -2031,6 +2316,14 @@ BEGIN
     (SELECT xmin FROM pg_trigger WHERE (tgrelid, tgname) = (_fences, 'emptied')), rtrim(pg_relation_filepath(_fences), '0123456789')));
 END $$;
 
+CREATE FUNCTION switchbackfn_employees.port_mark() RETURNS text
+    LANGUAGE sql STABLE
+    RETURN ('switchback.entered_'::text || encode(sha256((timestamptz_send(pg_postmaster_start_time()) || int4send(pg_backend_pid()))), 'hex'::text));
+
+CREATE FUNCTION switchbackfn_employees.mark_as_port() RETURNS boolean
+    LANGUAGE sql
+    RETURN (set_config(switchbackfn_employees.port_mark(), ''::text, true) IS NOT NULL);
+
 CREATE FUNCTION switchbackfn_employees.mark_new_partitions() RETURNS void
     LANGUAGE plpgsql
     AS $$
@@ -2155,6 +2448,7 @@ BEGIN
     FOR k IN SELECT * FROM (SELECT k1 FROM "switchback_employees".differences ORDER BY random() LIMIT 500) some_of_them ORDER BY k1 LOOP
       PERFORM "switchbackfn_employees".mend(k, _source) WHERE "switchbackfn_employees".diagnose(k) IS NOT NULL;
       DELETE FROM "switchback_employees".differences t WHERE t."k1" = k.k1 AND "switchbackfn_employees".diagnose(k) IS NULL;
+      INSERT INTO "switchbackfn_employees".caught_up SELECT WHERE FOUND;
     END LOOP;
   END IF;
 END $$;
@@ -2457,6 +2751,7 @@ BEGIN
   IF EXISTS (SELECT FROM "switchback_employees".misfits) THEN
     DELETE FROM "switchback_employees".misfits
     WHERE ctid = ANY (ARRAY(SELECT (SELECT t.ctid FROM "switchback_employees".misfits t WHERE t."k1" = k.k1) FROM unnest(_keys) k));
+    INSERT INTO "switchbackfn_employees".caught_up SELECT WHERE FOUND;
   END IF;
 EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error OR internal_error THEN
   GET STACKED DIAGNOSTICS _context = PG_EXCEPTION_CONTEXT;
@@ -2736,6 +3031,7 @@ SELECT * FROM "switchbackfn_employees"."wait for contract of split-pay-history, 
 
       IF _found._was_misfit THEN
         DELETE FROM "switchback_employees".misfits t WHERE t."k1" = k.k1;
+        INSERT INTO "switchbackfn_employees".caught_up DEFAULT VALUES;
       END IF;
       RETURN;
     EXCEPTION WHEN cardinality_violation OR data_exception OR integrity_constraint_violation OR program_limit_exceeded OR plpgsql_error OR internal_error THEN
@@ -2804,7 +3100,7 @@ $$;
 
 CREATE FUNCTION switchbackfn_employees.new_gate_name() RETURNS text
     LANGUAGE sql
-    RETURN quote_ident((('switchbackgate_employees_'::text || CASE current_setting('synchronous_standby_names'::text) WHEN ''::text THEN '0'::text ELSE '8'::text END) || "left"((gen_random_uuid())::text, 6)));
+    RETURN quote_ident(('switchbackgate_employees_'::text || "left"((gen_random_uuid())::text, 7)));
 
 CREATE FUNCTION switchbackfn_employees.new_layout_written(_keys switchbackfn_employees.key[], _claim boolean DEFAULT true, _mirror boolean DEFAULT true) RETURNS void
     LANGUAGE plpgsql
@@ -3008,7 +3304,7 @@ CREATE FUNCTION switchbackfn_employees.note_unfenced(_keys switchbackfn_employee
 #variable_conflict use_column
 BEGIN
   -- An admission clears the notes under this lock.
-  PERFORM pg_advisory_xact_lock_shared(1398227456, 490336133);
+  PERFORM "switchback_employees".share_fence();
   INSERT INTO "switchback_employees".unfenced
   SELECT "switchbackfn_employees".parts_of(w.key), coalesce(v.epoch, 0), coalesce(v.counter, 0), w.existed, pg_postmaster_start_time()
   FROM (SELECT key, bool_or(existed) AS existed
@@ -3079,7 +3375,7 @@ CREATE FUNCTION switchbackfn_employees.writer_today() RETURNS text
 
 CREATE FUNCTION switchbackfn_employees.note_writer() RETURNS boolean
     LANGUAGE sql
-    RETURN CASE WHEN switchbackfn_employees.is_port() THEN ((current_setting('switchback.told_of_index_490336133'::text, true) = 'on'::text) OR (to_regnamespace('"switchbackix_employees"'::text) IS NULL) OR switchbackfn_employees.tell_port_of_index()) ELSE ((current_setting('switchback.recorded_490336133'::text, true) = switchbackfn_employees.writer_today()) OR switchbackfn_employees.is_agent() OR switchbackfn_employees.is_wrapper() OR switchbackfn_employees.record_direct_writer()) END;
+    RETURN CASE WHEN switchbackfn_employees.claims_port() THEN ((current_setting('switchback.told_of_index_490336133'::text, true) = 'on'::text) OR (to_regnamespace('"switchbackix_employees"'::text) IS NULL) OR switchbackfn_employees.tell_port_of_index()) ELSE ((current_setting('switchback.recorded_490336133'::text, true) = switchbackfn_employees.writer_today()) OR switchbackfn_employees.is_agent() OR switchbackfn_employees.record_direct_writer()) END;
 
 CREATE FUNCTION switchbackfn_employees.notes_since(_earlier text) RETURNS tid[]
     LANGUAGE plpgsql
@@ -3315,7 +3611,7 @@ DECLARE
   -- ends the mirror has the tables locked already.
   _fit boolean := coalesce(_new = ANY (_authorities), false) AND "switchbackfn_employees".verdict_stands();
 BEGIN
-  PERFORM pg_advisory_xact_lock(1398227456, 490336133);
+  PERFORM "switchback_employees".lock_fence();
   _fit := _fit AND "switchbackfn_employees".verdict_stands() AND "switchbackfn_employees".table_with_keyless_rows() IS NULL;
   UPDATE "switchback_employees".fences
   SET epoch = _epochs[slice + 1],
@@ -3448,7 +3744,7 @@ CREATE FUNCTION switchbackfn_employees.read(_parts text[], _epochs bigint[]) RET
 #variable_conflict use_column
 DECLARE
   _keys "switchbackfn_employees".key[] := "switchbackfn_employees".keys_of(_parts);
-  _ignored text := pg_advisory_xact_lock_shared(1398227457, 490336133);
+  _ignored text := "switchback_employees".share_structure();
   _fences bigint[] := "switchbackfn_employees".epochs();
 BEGIN
   PERFORM "switchbackfn_employees".require_no_rewrite(ARRAY['public.employees', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)"', 'public.pay_periods', '"switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"']::text[]) FROM (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" WHERE false UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)" WHERE false) locked LIMIT 0;
@@ -3838,7 +4134,7 @@ DECLARE
   _pinned text := CASE WHEN ARRAY[pg_catalog.current_setting('search_path'), pg_catalog.current_setting('timezone'), pg_catalog.current_setting('datestyle'), pg_catalog.current_setting('intervalstyle'), pg_catalog.current_setting('extra_float_digits'), pg_catalog.current_setting('bytea_output'), pg_catalog.current_setting('plan_cache_mode'), pg_catalog.current_setting('standard_conforming_strings'), pg_catalog.current_setting('array_nulls'), pg_catalog.current_setting('transform_null_equals'), pg_catalog.current_setting('quote_all_identifiers'), pg_catalog.current_setting('xmloption'), pg_catalog.current_setting('lock_timeout')] OPERATOR(pg_catalog.<>) ARRAY[("switchbackfn_employees".pinned_settings())[1], ("switchbackfn_employees".pinned_settings())[2], ("switchbackfn_employees".pinned_settings())[3], ("switchbackfn_employees".pinned_settings())[4], ("switchbackfn_employees".pinned_settings())[5], ("switchbackfn_employees".pinned_settings())[6], ("switchbackfn_employees".pinned_settings())[12], ("switchbackfn_employees".pinned_settings())[13], ("switchbackfn_employees".pinned_settings())[14], ("switchbackfn_employees".pinned_settings())[15], ("switchbackfn_employees".pinned_settings())[16], ("switchbackfn_employees".pinned_settings())[17], ("switchbackfn_employees".pinned_settings())[18]]
      THEN "switchbackfn_employees".pin_settings("switchbackfn_employees".pinned_settings()) END;
   k "switchbackfn_employees".key := "switchbackfn_employees".one_key_of(_parts);
-  _ignored text := pg_advisory_xact_lock_shared(1398227457, 490336133);
+  _ignored text := "switchback_employees".share_structure();
   _answer "switchbackfn_employees".answer;
   _fence bigint;
 BEGIN
@@ -4851,7 +5147,7 @@ CREATE FUNCTION switchbackfn_employees.serve(_kinds text[], _parts text[], _epoc
 DECLARE
   _pinned text := CASE WHEN ARRAY[pg_catalog.current_setting('search_path'), pg_catalog.current_setting('timezone'), pg_catalog.current_setting('datestyle'), pg_catalog.current_setting('intervalstyle'), pg_catalog.current_setting('extra_float_digits'), pg_catalog.current_setting('bytea_output'), pg_catalog.current_setting('plan_cache_mode'), pg_catalog.current_setting('standard_conforming_strings'), pg_catalog.current_setting('array_nulls'), pg_catalog.current_setting('transform_null_equals'), pg_catalog.current_setting('quote_all_identifiers'), pg_catalog.current_setting('xmloption'), pg_catalog.current_setting('lock_timeout')] OPERATOR(pg_catalog.<>) ARRAY[("switchbackfn_employees".pinned_settings())[1], ("switchbackfn_employees".pinned_settings())[2], ("switchbackfn_employees".pinned_settings())[3], ("switchbackfn_employees".pinned_settings())[4], ("switchbackfn_employees".pinned_settings())[5], ("switchbackfn_employees".pinned_settings())[6], ("switchbackfn_employees".pinned_settings())[12], ("switchbackfn_employees".pinned_settings())[13], ("switchbackfn_employees".pinned_settings())[14], ("switchbackfn_employees".pinned_settings())[15], ("switchbackfn_employees".pinned_settings())[16], ("switchbackfn_employees".pinned_settings())[17], ("switchbackfn_employees".pinned_settings())[18]]
      THEN "switchbackfn_employees".pin_settings("switchbackfn_employees".pinned_settings()) END;
-  _ignored text := concat(pg_advisory_xact_lock_shared(1398227457, 490336133), pg_advisory_xact_lock_shared(1398227456, 490336133),
+  _ignored text := concat("switchback_employees".share_structure(), "switchback_employees".share_fence(),
                           set_config('lock_timeout', _row_wait_ms::text, true));
   _fences bigint[] := "switchbackfn_employees".epochs();
   _writes integer := cardinality(_kinds);
@@ -5166,7 +5462,9 @@ CASE WHEN t."name" = _given."name" THEN t."name" ELSE _given."name" END, "pay_hi
       _ignored := "switchbackfn_employees".mirror_noted(false, ARRAY(SELECT unnest(_keys) EXCEPT SELECT unnest(_shared_only)));
     END IF;
     -- The form for a set costs about as much to start as that for one record costs three times.
-    IF _count > 3 THEN
+    IF _count > 3 AND -- Whether separate clients' records may be stored by the same statements.
+(-- The scan is planned away. What stays is that the plan depends on the tables.
+("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"))) AND NOT "switchbackfn_employees".could_trade_when_planned()) THEN
       _ignored := "switchbackfn_employees".mirror_forward(_keys, _records);
     ELSE
       FOR _i IN 1 .. _count LOOP
@@ -6150,7 +6448,7 @@ CREATE FUNCTION switchbackfn_employees.turn_gate(_whole boolean DEFAULT false) R
 DECLARE
   _gate text;
 BEGIN
-  PERFORM pg_advisory_xact_lock(1398227488, 490336133);
+  PERFORM "switchback_employees".lock_gate();
   IF NOT _whole THEN
     EXECUTE format('ALTER DOMAIN %s.latch RENAME CONSTRAINT %s TO %I', '"switchbacksql_employees"', "switchbackfn_employees".latch(), gen_random_uuid());
     RETURN;
@@ -6355,6 +6653,9 @@ UNION ALL (SELECT t.* FROM "switchback_employees".misfits t WHERE _after.k1 IS N
 UNION ALL (SELECT t.ctid FROM "switchback_employees".differences t WHERE _after.k1 IS NOT NULL AND _upto.k1 IS NULL AND (t."k1") > (_after."k1") )
 UNION ALL (SELECT t.ctid FROM "switchback_employees".differences t WHERE _after.k1 IS NULL AND _upto.k1 IS NOT NULL AND (t."k1") <= (_upto."k1") )
 UNION ALL (SELECT t.ctid FROM "switchback_employees".differences t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL )));
+  IF FOUND THEN
+    INSERT INTO "switchbackfn_employees".caught_up DEFAULT VALUES;
+  END IF;
   FOREACH _key IN ARRAY _suspects LOOP
     PERFORM "switchbackfn_employees".enter();
     IF _repair IS NOT NULL THEN
@@ -6723,7 +7024,17 @@ SELECT e.id, e.name,
                       ORDER BY period)) AS pay_history
 FROM employees e
 ) r
-) q WHERE q."id" = k.k1), _record)) IS NOT TRUE THEN
+) q WHERE q."id" = k.k1), _record)
+-- The tables may give their rows in any order, and a plan's query need not sort them.
+ AND (WITH "employees" AS NOT MATERIALIZED (SELECT t."id"::bigint AS "id", t."name"::text AS "name", t."pay_history"::jsonb AS "pay_history" FROM (SELECT *, row_number() OVER () AS _place FROM _rows_0 ORDER BY _place DESC) t),
+"pay_periods" AS NOT MATERIALIZED (SELECT t."employee_id"::bigint AS "employee_id", t."period"::text AS "period", t."gross"::numeric AS "gross" FROM (SELECT *, row_number() OVER () AS _place FROM _rows_1 ORDER BY _place DESC) t) SELECT record_image_eq((SELECT ROW(q."id", q."name", q."pay_history")::"switchbackfn_employees".record FROM (
+SELECT r."id" AS "id", r."name" AS "name", r."pay_history" AS "pay_history" FROM (
+SELECT e.id, e.name,
+       to_jsonb(ARRAY(SELECT p FROM (SELECT period, gross FROM pay_periods WHERE employee_id = e.id) p
+                      ORDER BY period)) AS pay_history
+FROM employees e
+) r
+) q WHERE q."id" = k.k1), _record))) IS NOT TRUE THEN
     RETURN false;
   END IF;
   END IF;
@@ -6773,8 +7084,8 @@ DECLARE
   _mark bigint;
   _ignored text;
 BEGIN
-  _ignored := pg_advisory_xact_lock_shared(1398227457, 490336133);
-  _ignored := pg_advisory_xact_lock_shared(1398227456, 490336133);
+  _ignored := "switchback_employees".share_structure();
+  _ignored := "switchback_employees".share_fence();
   _fences := "switchbackfn_employees".epochs();
   _ignored := set_config('lock_timeout', _row_wait_ms::text, true);
 
@@ -6791,8 +7102,9 @@ BEGIN
          CASE WHEN NOT -- The scan is planned away. What stays is that the plan depends on the tables.
 ("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"))) THEN "switchbackfn_employees".head_deferred_triggers() END
   INTO _asked, _deferred
-  FROM (SELECT *, CASE WHEN -- The scan is planned away. What stays is that the plan depends on the tables.
-("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"))) AND NOT _atomic THEN row_number() OVER (PARTITION BY k1 ORDER BY n) ELSE n END AS round
+  FROM (SELECT *, CASE WHEN -- Whether separate clients' records may be stored by the same statements.
+(-- The scan is planned away. What stays is that the plan depends on the tables.
+("switchbackfn_employees".is_plain() AND (true OR EXISTS (SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (0)" UNION ALL SELECT FROM "switchbackfn_employees"."wait for contract of split-pay-history, or see amend (1)"))) AND NOT "switchbackfn_employees".could_trade_when_planned()) AND NOT _atomic THEN row_number() OVER (PARTITION BY k1 ORDER BY n) ELSE n END AS round
         FROM unnest(_all, _kinds, _epochs, _bodies, _if_match, _if_none_match) WITH ORDINALITY
           AS o(k1, kind, epoch, body, if_match, if_none_match, n)) k;
 
@@ -6946,7 +7258,7 @@ DECLARE
      THEN "switchbackfn_employees".pin_settings("switchbackfn_employees".pinned_settings()) END;
   k "switchbackfn_employees".key := "switchbackfn_employees".one_key_of(_parts);
   _body jsonb := _sent::jsonb;
-  _ignored text := concat(pg_advisory_xact_lock_shared(1398227457, 490336133), pg_advisory_xact_lock_shared(1398227456, 490336133),
+  _ignored text := concat("switchback_employees".share_structure(), "switchback_employees".share_fence(),
                           set_config('lock_timeout', _row_wait_ms::text, true));
   _answer "switchbackfn_employees".answer;
   _fence bigint;
@@ -7243,7 +7555,7 @@ BEGIN
 -- The commonest statement of all. One query does the work of all those below, and leaves any unusual case to them.
   IF TG_OP = 'UPDATE' AND current_setting('transaction_isolation') = 'read committed' AND _alone THEN
     DECLARE
-      _locked boolean := pg_advisory_xact_lock_shared(1398227456, 490336133) IS NOT NULL;
+      _locked boolean := "switchback_employees".share_fence() IS NOT NULL;
       _found record;
       k "switchbackfn_employees".key;
     BEGIN
@@ -7552,7 +7864,21 @@ CREATE FUNCTION switchbacksql_employees.await_standbys() RETURNS void
     SET search_path TO 'pg_catalog', 'pg_temp'
     AS $$
 BEGIN
+  IF current_setting('synchronous_commit') IN ('off', 'local') THEN
+    IF set_config('synchronous_commit', NULL, true) = 'local' THEN
+      -- The session keeps a database's value after that has been taken back.
+      IF (SELECT source IN ('configuration file', 'command line') OR source IN ('global', 'database') AND EXISTS (
+            SELECT FROM pg_db_role_setting WHERE setrole = 0 AND 'synchronous_commit=local' = ANY (setconfig)
+              AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())))
+          FROM pg_show_all_settings() WHERE name = 'synchronous_commit') THEN
+        RETURN;
+      END IF;
+    END IF;
+    PERFORM set_config('synchronous_commit', 'on', true) WHERE current_setting('synchronous_commit') IN ('off', 'local');
+  END IF;
   PERFORM pg_logical_emit_message(true, 'switchback', '');
+  -- Only a warning tells that the wait was cancelled.
+  PERFORM set_config('client_min_messages', 'warning', true) WHERE current_setting('client_min_messages') = 'error';
 END $$;
 
 CREATE FUNCTION switchbacksql_employees.before_commit() RETURNS text
@@ -7569,9 +7895,7 @@ BEGIN
   END IF;
 
   IF current_setting('synchronous_standby_names') <> '' THEN
-    PERFORM pg_logical_emit_message(true, 'switchback', '');
-    -- Only a warning tells that the wait was cancelled.
-    PERFORM set_config('client_min_messages', 'warning', true) WHERE current_setting('client_min_messages') = 'error';
+    PERFORM "switchbacksql_employees".await_standbys();
   END IF;
   RETURN _writer;
 END $$;
@@ -7582,33 +7906,6 @@ CREATE FUNCTION switchbacksql_employees.before_commits() RETURNS text
     AS $$
 BEGIN
   RETURN '';
-END $$;
-
-CREATE FUNCTION switchbacksql_employees.begin_step(unused text, placement text) RETURNS text
-    LANGUAGE plpgsql
-    AS $$
-BEGIN
-  RETURN "switchbacksql_employees".begin_transaction(placement);
-END $$;
-
-CREATE FUNCTION switchbacksql_employees.begin_transaction(placement text) RETURNS text
-    LANGUAGE plpgsql SECURITY DEFINER
-    SET search_path TO 'pg_catalog', 'pg_temp'
-    AS $$
-DECLARE
-  _here boolean;
-BEGIN
-  -- Before any other lock, or the transaction would hold our tables and want the user's, against a step that ends a move.
-  PERFORM pg_advisory_xact_lock_shared(1398227457, 490336133), set_config('switchback.wrapper', 'on', true);
-  -- An assignment, because it needs no executor.
-  _here := "switchback_employees".require_shard((0)::integer);
-  IF current_setting('synchronous_standby_names') <> '' THEN
-    -- It may read a commit that the standbys lack. This has its own commit wait for them, though it only reads.
-    IF (CASE WHEN EXISTS (SELECT FROM "switchback_employees".unconfirmed) THEN "switchbackfn_employees".is_unconfirmed(NULL) END) THEN
-      PERFORM pg_logical_emit_message(true, 'switchback', '');
-    END IF;
-  END IF;
-  RETURN "switchbackfn_employees".begin_sql(placement);
 END $$;
 
 CREATE FUNCTION switchbacksql_employees.copies_read(datasets text[]) RETURNS text
@@ -7653,12 +7950,11 @@ CREATE FUNCTION switchbacksql_employees.enter(store text, shard integer, OUT adm
     LANGUAGE plpgsql SECURITY DEFINER
     SET search_path TO 'pg_catalog', 'pg_temp'
     SET jit TO 'off'
-    AS $_$
+    AS $$
 DECLARE
-  _gate text := (SELECT min(gate) FROM (SELECT quote_ident(nspname) AS gate FROM pg_namespace
-WHERE nspname > 'switchbackgate_employees_' AND nspname < 'switchbackgate_employees_' || 'g' AND substr(nspname, length('switchbackgate_employees_') + 1) ~ '^[0-9a-f]{7}$') g);
+  _gate text := "switchback_employees".gate_of_session();
 BEGIN
-  PERFORM "switchback_employees".require_shard(shard, store);
+  PERFORM "switchback_employees".require_shard(shard, store), "switchbackfn_employees".mark_as_port();
   -- pg_dump forbids views in its session. This call is a transaction of its own.
   PERFORM set_config(name, '', true) FROM (VALUES ('restrict_nonsystem_relation_kind')) v(name) WHERE current_setting(name, true) <> '';
   IF pg_is_in_recovery() THEN
@@ -7667,10 +7963,10 @@ BEGIN
   admission := "switchbackfn_employees".standing_for_port() || jsonb_build_object(
     'gate', _gate || '.gate', 'has_neighbours', EXISTS (SELECT FROM "switchbacksql_employees".neighbours()), 'keeps_new_tables', false, 'names_rows', false,
     'type_numbers', (SELECT md5(string_agg(digest, '' ORDER BY place, origin)) FROM "switchback_employees".type_numbers WHERE home = tableoid),
-    'awaits_standbys', current_setting('synchronous_standby_names') <> '' AND current_setting('synchronous_commit') NOT IN ('off', 'local'),
     'commit_check', to_regtype('"switchbacksql_employees"' || '.commit_check')::oid::bigint,
-    'checks_every_commit', false OR current_setting('synchronous_standby_names') <> ''
-                           OR current_setting('default_transaction_isolation') NOT LIKE 'read%committed');
+    'checks_reads', false OR current_setting('default_transaction_isolation') NOT LIKE 'read%committed',
+    -- For the routers of 0.7, which have no other way to meet a standby that is named later.
+    'checks_every_commit', true);
   -- Names go as hex, since the session may have any encoding.
   SELECT coalesce(json_object_agg(t.oid, encode(convert_to(format('%I.%I', nspname, t.typname), 'UTF8'), 'hex')), '{}'),
          -- The binary form of these holds other types' numbers.
@@ -7682,7 +7978,7 @@ BEGIN
   WHERE t.oid >= 16384 AND nspname !~ '^(switchback[a-z]*_|pg_)'
     AND NOT EXISTS (SELECT FROM pg_type e JOIN pg_class c ON c.oid = e.typrelid
                     WHERE e.oid = coalesce(nullif(t.typelem, 0), t.oid) AND c.relkind <> 'c');
-END $_$;
+END $$;
 
 CREATE FUNCTION switchbacksql_employees.neighbours() RETURNS SETOF text
     LANGUAGE sql STABLE
@@ -7755,11 +8051,6 @@ BEGIN
               THEN pg_stat_force_next_flush() IS NOT NULL ELSE false END;
 END $$;
 
-CREATE AGGREGATE switchbacksql_employees.begin(text) (
-    SFUNC = switchbacksql_employees.begin_step,
-    STYPE = text
-);
-
 CREATE TABLE switchback_employees.arrivals (
     partition regclass NOT NULL,
     seen_with text NOT NULL,
@@ -7780,6 +8071,9 @@ CREATE UNLOGGED TABLE switchback_employees.boot (
     admitted boolean DEFAULT false NOT NULL,
     CONSTRAINT boot_only_row_check CHECK (only_row)
 );
+
+CREATE VIEW switchback_employees.carrier_lock AS
+ SELECT;
 
 CREATE TABLE switchback_employees.columns (
     relation text NOT NULL,
@@ -7803,6 +8097,9 @@ CREATE TABLE switchback_employees.direct_writers (
     day date NOT NULL
 );
 
+CREATE VIEW switchback_employees.fence_lock AS
+ SELECT;
+
 CREATE TABLE switchback_employees.fences (
     slice integer NOT NULL,
     epoch bigint NOT NULL,
@@ -7816,6 +8113,12 @@ CREATE TABLE switchback_employees.forms (
     form text[] NOT NULL,
     home oid
 );
+
+CREATE VIEW switchback_employees.gate_lock AS
+ SELECT;
+
+CREATE VIEW switchback_employees.hold_lock AS
+ SELECT;
 
 CREATE TABLE switchback_employees.least_epoch (
     only_row boolean DEFAULT true NOT NULL,
@@ -7914,6 +8217,9 @@ CREATE TABLE switchback_employees.state (
     CONSTRAINT state_only_row_check CHECK (only_row)
 );
 
+CREATE VIEW switchback_employees.structure_lock AS
+ SELECT;
+
 CREATE TABLE switchback_employees.told_types (
     login text NOT NULL,
     program text NOT NULL,
@@ -7956,6 +8262,9 @@ CREATE TABLE switchback_employees.unvalidated (
 );
 
 ALTER TABLE ONLY switchback_employees.unvalidated REPLICA IDENTITY FULL;
+
+CREATE VIEW switchback_employees.unwrapped_lock AS
+ SELECT;
 
 CREATE TABLE switchback_employees.versions (
     k1 bigint NOT NULL,
@@ -8232,6 +8541,11 @@ CREATE TABLE switchbackfn_employees.cascade_stop (
     columns switchbackfn_employees.migration_in_progress_columns,
     tables switchbackfn_employees.migration_in_progress_tables
 );
+
+CREATE TABLE switchbackfn_employees.caught_up (
+);
+
+ALTER TABLE ONLY switchbackfn_employees.caught_up REPLICA IDENTITY FULL;
 
 CREATE VIEW switchbackfn_employees.changed_columns AS
  WITH side AS (
