@@ -512,3 +512,82 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 - [A mark could pass a transaction that had yet to land](mark-passed-a-seal-with-no-slot.md)
 - [An old store's backup that was taken under writes could never repeat a deploy](backup-under-writes-missed-a-deploy.md)
 - [A readmit asked about a whole database key by key](readmit-asked-key-by-key.md)
+- [The port's own question failed a block, and its COMMIT seemed to succeed](a-block-failed-unseen.md)
+- [A deploy trusted any role, and compared too little](a-deploy-trusted-and-compared-too-little.md)
+- [A detach that came before the functions' upgrade dropped an earlier release's load](a-detach-before-the-upgrade-dropped-a-load.md)
+- [The end of a detached move dropped an added column's values](a-detach-dropped-an-added-columns-values.md)
+- [A detach changed the numbers of types](a-detach-renumbered-types.md)
+- [A look at a link named a run that had ended](a-look-named-an-ended-run.md)
+- [A new column and a new partition halted a partitioning's rollback](a-new-partition-halted-a-rollback.md)
+- [A neighbour's partitioned table stopped a dataset's writes](a-partitioned-neighbour-stopped-writes.md)
+- [A rebuild missed a guess and a setting, and a write barred its rollback](a-rebuild-missed-a-guess-and-a-setting.md)
+- [A router's own old table vouched for a revoked token](a-recalled-table-vouched-for-a-token.md)
+- [A restarted agent got a cutover refused](a-restarted-agent-got-a-cutover-refused.md)
+- [A store that was restored after its move served a part of a transaction](a-restore-after-a-move-tore-a-transaction.md)
+- [A setting was enough to pass for the port](a-setting-passed-for-the-port.md)
+- [A test's stopped agent took orders, and two detaches filled one pool](a-stopped-agent-took-orders.md)
+- [A role with no rights stopped all writers, or held up a rollback](a-stranger-took-our-locks.md)
+- [A delete came back after two restores, and the link opened unaided](a-swept-delete-came-back-after-two-restores.md)
+- [A test's Django migration deadlocked with its own writer](a-tests-migration-deadlocked-with-its-writer.md)
+- [A virtual column failed a name's swap](a-virtual-column-failed-a-swap.md)
+- [A valid write beside a large transaction was acknowledged as a misfit](a-write-beside-a-backlog-became-a-misfit.md)
+- [Agents kept the `synchronous_commit` that they had logged in with](agents-kept-synchronous-commit.md)
+- [An advisory lock was granted twice, in three ways](an-advisory-lock-was-granted-twice-in-three-ways.md)
+- [An index learnt from no rows](an-index-learnt-from-no-rows.md)
+- [A table's owner got our role's rights](an-owners-code-ran-as-our-role.md)
+- [The upgrade of a running move locked our own tables first, and then lost every race](an-upgrade-locked-its-own-tables-first.md)
+- [Recovered controllers honoured revoked tokens until a router told them](backup-tokens-worked-unconfirmed.md)
+- [A shard that was put back into its block began it again](block-repeated-after-a-low-setval.md)
+- [A rollback chose in silence between two loads](both-layouts-loaded.md)
+- [Two codes told a client the wrong thing to do](codes-that-misled.md)
+- [A committed step that met a blocker exited as a refusal](committed-step-exited-as-refused.md)
+- [Under a synchronous standby, a new password made open sessions' reads fail for good](confirming-needed-a-new-login.md)
+- [Contract dropped a half-detached partition](contract-dropped-a-half-detached-partition.md)
+- [A restore of the data alone went unnoticed if our triggers were off](data-restored-with-triggers-off.md)
+- [A deferred trigger that wrote through a function in SQL got a false `23503`](deferred-write-known-by-its-words.md)
+- [Links opened on disks that could not prove that they had every write](doubtful-disk-opened.md)
+- [Numbers that were drawn before `SET TRANSACTION READ ONLY` were given again](draws-before-read-only-were-not-told.md)
+- [A dump from after cutover could not be freed](freed-copy-had-its-keys-already.md)
+- [Under an ordinary trigger, a record that several clients wrote stood still for 4 s each minute](hot-record-stalled-under-a-trigger.md)
+- [Ids jumped by 2^52 when a move's backup was restored after its end](ids-jumped-after-a-restore-past-a-moves-end.md)
+- [An import into an empty table got `08007`](images-read-a-whole-table.md)
+- [A trigger that came during a split ran, and could read the layout that is behind](late-trigger-read-a-lagging-layout.md)
+- [At contract, one link went on alone beside a mirrored one](link-went-alone-beside-a-mirrored-one.md)
+- [A load that no rollback carried could be lost](load-into-a-closed-store.md)
+- [On the port, `now()` was the time of a block's first statement](now-was-the-first-statements-time.md)
+- [One odd value made the record API say that the shard is down](odd-value-read-as-an-outage.md)
+- [Four kinds of older snapshot found a swapped table short or empty](older-snapshots-passed-a-swap.md)
+- [With `normalize`, one ETag named two forms of a record](one-etag-named-two-forms.md)
+- [One old shard's outage stopped every link, and a burst made later commits dearer](one-old-shard-stopped-every-link.md)
+- [A removal that another step overtook counted as done](overtaken-removal-counted-as-done.md)
+- [Five small differences between the port and a server](port-differed-in-small-things.md)
+- [Before cutover, the port acknowledged rows that no trigger had seen](port-passed-triggers-before-cutover.md)
+- [The port repeated statements whose effects outlast a rollback](port-repeated-lasting-effects.md)
+- [The preload's test held one link's chunk in the way of another's step](preload-test-held-another-link.md)
+- [A procedure was acknowledged although its wait for a standby was cancelled](procedure-missed-cancelled-wait.md)
+- [A procedure that commits ran twice up to its first commit](procedure-ran-twice.md)
+- [R2DBC was taken for pgjdbc](r2dbc-taken-for-pgjdbc.md)
+- [Readers on the port did not always wait for the standbys](readers-missed-standbys.md)
+- [A rebuild dropped what had been set on the serving index](rebuild-dropped-live-settings.md)
+- [A commit that was refused passed for one that was lost](refused-commit-taken-for-lost.md)
+- [A deploy's replay could leave the old store with other rows](replay-emptied-a-table.md)
+- [A rollback left the new store's settings, roles and rights behind](rollback-left-settings-behind.md)
+- [SQL could put a row on the wrong shard](row-on-the-wrong-shard.md)
+- [The seal guessed that a commit had locked nothing](seal-guessed-that-nothing-was-locked.md)
+- [A session went on after two handoffs, deaf or without a setting](session-went-on-changed.md)
+- [Writes that shared a commit passed where each alone is refused](shared-commits-passed-what-one-would-not.md)
+- [Shelving replaced functions waited for a backup](shelving-waited-for-a-backup.md)
+- [A direct writer kept a restored old store closed for a minute](sleeping-writer-held-up-a-readmit.md)
+- [With one link suspended, a restore gave back half of a transaction](suspension-of-one-link-tore-a-transaction.md)
+- [A swap left stored numbers behind, and a swap back lost a grantor](swap-back-lost-a-grantor.md)
+- [A swap lost an unfinished unique index, and a partitioned table's replica identity](swap-lost-what-indexes-did.md)
+- [The console showed what no longer held](the-console-showed-what-no-longer-held.md)
+- [Three faults of the tests' rigs](the-rig-left-things-running.md)
+- [After the upgrade from 0.7, two kinds of rollback failed](the-upgrade-from-0.7-barred-rollbacks.md)
+- [An application's token opened every dataset, and no certificate could be revoked](token-opened-every-dataset.md)
+- [A new store that had caught up lacked records that had traded a unique value](traded-values-were-misfits.md)
+- [Two checks would have passed a wrong result](two-checks-would-pass-a-wrong-result.md)
+- [Beside another dataset's move, a large result hung after a failed `LOCK`](unchecked-error-hung-a-large-result.md)
+- [The port took an application's values for types' numbers](values-taken-for-types-numbers.md)
+- [A write rested on another link's unsettled one](write-rested-on-another-links-unsettled-one.md)
+- [After `start` of a detached move, writes had one copy until the whole backlog had landed](writes-had-one-copy-behind-a-backlog.md)
