@@ -20,7 +20,7 @@ class FenceRaiseTest {
                     GRANT SELECT ON calls TO PUBLIC;
                     COMMIT""".formatted(rig.datasetShard().names().code()));
 
-            assertThat(rig.database.texts("TABLE calls")).containsExactly("raise_fences");
+            assertThat(rig.database.texts("TABLE calls")).containsExactlyInAnyOrder("lock_fence", "raise_fences");
         }
     }
 }

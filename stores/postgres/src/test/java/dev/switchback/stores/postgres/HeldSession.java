@@ -36,6 +36,10 @@ final class HeldSession implements AutoCloseable {
         gaps = store.texts(NAMES.fill("SELECT ${code}.gaps(0)")).getFirst();
         pass = store.texts(NAMES.fill("SELECT pass FROM ${move}.pass")).getFirst();
         this.connection = connection;
+        // What enter leaves. It is not called, since the store may be closed.
+        String mark = store.texts(NAMES.fill("SELECT pg_get_function_sqlbody(to_regproc(${codeName} || '.port_mark'))"))
+                .getFirst();
+        run("SELECT set_config(" + mark.replaceFirst("RETURN", "") + ", '', true)");
         run("BEGIN; SET LOCAL switchback.port = on; SET LOCAL switchback.dataset = " + Fixtures.DATASET);
         run("LOCK %s.gate IN ROW EXCLUSIVE MODE".formatted(store.texts(GATE).getFirst()));
         run("SET LOCAL switchback.at_gate = on");
