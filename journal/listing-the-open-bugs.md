@@ -28,6 +28,7 @@ An uncommitted id that is drawn again went the other way, since PostgreSQL does 
 | A standby's logical slot misses folded states. | It needs PostgreSQL 16 and a standby. `folding_rules` asks only the primary's slots. |
 | A folded write whose query depends on the rows' order, and gives the same backwards | No plan was found that `plan` takes and that shows it. None was run. |
 | A move that 0.6 began | It needs that release's programs. |
+| What this release's own fixes left, or their testers found: a concurrent detach, a new partition's `TRUNCATE`, a restore inside contract, a deaf listener, a held cursor, computed SQL, a standby with no feedback, and an unwrapped connection's `08006` | There was no time. |
 | Commands trust a revoked certificate. | It needs a fleet with TLS, and a node that poses with the revoked key. No client is given the list. |
 
 `aLostCommitStaysLostOnceItsServerHasForgottenIt` takes a short cut. A server forgets a transaction only after a million more and a vacuum, so the test puts a number that is forgotten already into the slot.
