@@ -5,7 +5,7 @@ At 0.7 the known issues named three losses and eleven wrong answers, and two of 
 and four that had been moved to the promises' page as things that happen with no migration too. Most came from reading, and later work had changed the code since.
 
 ## What was done
-Each was read against today's code. A loss, a wrong answer or a passed right then got a test that is expected to fail, on the cheapest rig that shows it, and each test was run once without that mark to see its last assertion fail.
+Each was read against today's code. A loss, a wrong answer or a passed right then got a test that is expected to fail, on the cheapest rig that shows it, and each test was seen to fail at its last assertion.
 An entry that no run has shown says "by reading". Stalls and refusals that testers had seen on 0.7 were listed without a new run, where the code that they blame had not changed.
 
 The shut alias and `lastval()` are bugs again: with no migration there is no shut alias, and no second table. The other two are [fixed](bugs/codes-that-misled.md).
