@@ -22,7 +22,7 @@ class UpgradeUnderTrafficTest {
             DO $$ BEGIN
               EXECUTE (SELECT 'DROP SEQUENCE ' || string_agg(oid::regclass::text, ', ') || ' CASCADE' FROM pg_class
                        WHERE relnamespace = ${moveName}::regnamespace AND relkind = 'S'
-                         AND relname ~ '^(slot_[0-9]+|held_up|round|put_back_at|has_notified|listeners_told)$');
+                         AND relname ~ '^(slot_[0-9]+|held_up|round|put_back_at|has_notified|listeners_told|closings)$');
             END $$;
             UPDATE ${move}.move SET format = 3;
             UPDATE ${state}.state SET format = 3;
