@@ -63,7 +63,8 @@ class OlderSnapshotsTest {
                 rig.expand(rig.draft(WIDEN)).copy().verify();
                 AtomicBoolean done = new AtomicBoolean();
                 Connection first = reading(rig, "short");
-                CompletableFuture<Void> relay = CompletableFuture.runAsync(() -> overlap(rig, first, done));
+                Connection second = reading(rig, "short");
+                CompletableFuture<Void> relay = CompletableFuture.runAsync(() -> overlap(first, second, done));
                 try {
                     rig.cutOver();
                 } finally {
@@ -202,9 +203,9 @@ class OlderSnapshotsTest {
     }
 
     /** Each transaction begins before the last one ends. */
-    private static void overlap(Rig rig, Connection first, AtomicBoolean done) {
+    private static void overlap(Connection first, Connection second, AtomicBoolean done) {
         try (first;
-                Connection second = reading(rig, "short")) {
+                second) {
             for (Connection each = first; !done.get(); each = each.equals(first) ? second : first) {
                 Database.execute(each, "COMMIT; " + BEGIN + "; SELECT pg_sleep(0.01)");
             }
