@@ -24,6 +24,7 @@ A procedure that commits by itself can be judged only afterwards. Its attached r
 
 ## What failed on the way
 - At first a partition of any size was carried. The new store lacks it until its amendment, so each row became a misfit. With 30,000 rows, on a busy machine, the port's reads failed and the amendment had not ended 80 s later.
+- `DETACH PARTITION ... CONCURRENTLY` runs in no block, and so passed both checks. The port now refuses it when the server asks to leave the block (`ProceduresTest.aConcurrentDetachRunsOnlyOutsideAMove`). The server has not looked the table up by then, so tables that do not move are refused too. To judge it afterwards, like a procedure, would have been exact, but would have left the change in one store.
 - A second tester found three gaps in the first fix, and these are closed. A dropped partitioned index beside a dropped trigger was taken for a partition. A new partition could be truncated before it had our statement triggers. A procedure could detach a partition, change it and attach it again.
 - To post the rows of a load with our triggers off would miss its deletes, which leave nothing to read.
 - To post a detached partition's rows as deletes would, after a restore, empty the very table that the user had set aside as an archive.
@@ -34,7 +35,7 @@ A job that drops or detaches partitions must do so directly until contract, as i
 A commit that has changed no catalog pays for three counts and one cached answer.
 
 ## What is left
-Whatever is done past the port has one copy until it is carried. So has a `DETACH PARTITION ... CONCURRENTLY` on the port, which runs in no block, and so past both checks. A `TRUNCATE` in the very transaction that creates the partition leaves no trace, and is not refused.
+Whatever is done past the port has one copy until it is carried. A `TRUNCATE` in the very transaction that creates the partition leaves no trace, and is not refused. It need not be: the row trigger has named every record, and those are read after the commit (`UntriggeredCommitsTest.aPartitionThatIsTruncatedInItsFirstTransactionLandsAsItWasLeft`).
 
 ## Test
 `UntriggeredCommitsTest`, whose cases of loads, attached rows, rewrites and procedures fail without the fix.

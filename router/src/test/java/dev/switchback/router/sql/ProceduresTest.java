@@ -98,6 +98,29 @@ class ProceduresTest extends PortFixture {
     }
 
     @Test
+    void aConcurrentDetachRunsOnlyOutsideAMove() {
+        String detach = "ALTER TABLE days DETACH PARTITION monday CONCURRENTLY";
+        store.execute(
+                "CREATE TABLE days (day int) PARTITION BY LIST (day); CREATE TABLE monday PARTITION OF days FOR VALUES IN (1)");
+        router.aroundProcedure = new Entry.AroundProcedure("SELECT ''", "SELECT $1::text");
+        try (RawClient client = client()) {
+            for (String mode : List.of("OLD", "NEW")) {
+                store.turn(mode);
+
+                assertThat(client.ask(detach)).as(mode).isEqualTo("E:0A000 Z:I");
+                assertThat(client.send(run(detach).andThen(SYNC)).read())
+                        .as(mode)
+                        .endsWith("E:0A000 Z:I");
+                assertThat(store.texts("SELECT inhdetachpending::text FROM pg_inherits"))
+                        .containsExactly("false");
+            }
+            store.turn("ALONE");
+
+            assertThat(client.ask(detach)).isEqualTo("C:ALTER TABLE Z:I");
+        }
+    }
+
+    @Test
     void thatCommitWaitsEvenIfTheSessionsOwnDoNot() {
         router.beforeCommitSql = "SELECT 1 / (current_setting('synchronous_commit') <> 'on')::int";
         try (RawClient client = client()) {

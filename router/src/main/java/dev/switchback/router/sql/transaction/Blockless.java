@@ -20,6 +20,11 @@ record Blockless(Entry entry, boolean isProcedure, @Nullable Answer before) {
             "from cutover until contract a statement that commits by itself cannot run, since a rollback would lose"
                     + " what it does; run it after switchback rollback or contract");
 
+    private static final Diagnostic DETACH_REFUSAL = PortErrors.of(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "during a move a partition cannot be detached concurrently, since that commits by itself and would have one"
+                    + " copy; leave CONCURRENTLY out if its table does not move, or run it directly on the store");
+
     /** The server names the command in every language, and puts nothing of the client's in this message. */
     private static final Pattern UPKEEP = Pattern.compile("VACUUM|REINDEX|CLUSTER|DISCARD");
 
@@ -29,7 +34,15 @@ record Blockless(Entry entry, boolean isProcedure, @Nullable Answer before) {
                 && error.context().isEmpty();
     }
 
-    static boolean isUpkeep(Diagnostic error) {
-        return UPKEEP.matcher(error.message()).find();
+    /**
+     * Why the statement that has asked gets no leave, or null. Before cutover only a detach changes a table's rows. The server asks
+     * before it has looked the table up, so whether that one moves is not known.
+     */
+    static @Nullable Diagnostic refusalOf(Diagnostic asking, Entry entry) {
+        if (entry.mode() == Entry.Mode.NEW) {
+            return UPKEEP.matcher(asking.message()).find() ? null : REFUSAL;
+        }
+        boolean isBeforeCutover = entry.mode() == Entry.Mode.OLD && entry.aroundProcedure() != null;
+        return isBeforeCutover && asking.message().contains("DETACH CONCURRENTLY") ? DETACH_REFUSAL : null;
     }
 }

@@ -303,8 +303,9 @@ public final class Transactions {
         if (!Blockless.isAskedFor(error) || replies.holdsResult() || !canStartOver()) {
             return false;
         }
-        if (transaction.mode() == Entry.Mode.NEW && !Blockless.isUpkeep(error)) {
-            host.report(Blockless.REFUSAL);
+        Diagnostic refusal = Blockless.refusalOf(error, transaction.entry);
+        if (refusal != null) {
+            host.report(refusal);
         } else {
             blockless = new Blockless(transaction.entry, false, null);
             startOver();

@@ -139,6 +139,21 @@ class UntriggeredCommitsTest {
         }
     }
 
+    /** Its row trigger has named every record that it held, and those are read only after the commit. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPartitionThatIsTruncatedInItsFirstTransactionLandsAsItWasLeft(boolean ofGroup) throws SQLException {
+        try (MoveRig rig = moving(ofGroup)) {
+            commit(rig, """
+                    CREATE TABLE sales_2 PARTITION OF sales DEFAULT; UPDATE sales SET id = 100;
+                    TRUNCATE sales_2; INSERT INTO sales VALUES (101, 'after')""");
+
+            rig.awaitEntries(0);
+            assertThat(rig.amend().verify().faults()).isEmpty();
+            assertThat(rig.next.getFirst().texts("SELECT id FROM sales")).containsExactly("101");
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void theValuesThatARewriteComputesLandWithTheirCommit(boolean ofGroup) throws SQLException {
