@@ -591,3 +591,4 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 - [The port took an application's values for types' numbers](values-taken-for-types-numbers.md)
 - [A write rested on another link's unsettled one](write-rested-on-another-links-unsettled-one.md)
 - [After `start` of a detached move, writes had one copy until the whole backlog had landed](writes-had-one-copy-behind-a-backlog.md)
+- [A held cursor showed a write that had one copy](a-held-cursor-showed-one-copy.md)

@@ -404,11 +404,11 @@ final class Conversation implements Transactions.Host {
     private void noteEffects(Message message, Statement statement, Transaction transaction) {
         boolean hasText = message.type() == Frontend.QUERY || message.type() == Frontend.BIND;
         if (hasText || message.type() == Frontend.FUNCTION_CALL) {
-            transaction.effects.note(
-                    statement,
-                    hasText ? prepared.textOf(message) : null,
-                    carried.isChangedBy(statement),
-                    inbox.hasReplay());
+            CharSequence text = hasText ? prepared.textOf(message) : null;
+            transaction.effects.note(statement, text, carried.isChangedBy(statement), inbox.hasReplay());
+            if (text != null) {
+                transaction.work.noteCursors(statement, text);
+            }
         }
     }
 

@@ -90,11 +90,29 @@ class LastingEffectsTest extends PortFixture {
             router.hold("settle");
             client.send(query("INSERT INTO notes VALUES (1); DECLARE job CURSOR WITH HOLD FOR TABLE notes"));
             router.awaitHeld("settle").completeExceptionally(new SqlRefusal("40001", "the new store is down"));
-            assertThat(client.read()).contains("E:08007");
-            store.execute("UPDATE fence SET unsettled = true");
-            router.denied.add("settleReads");
 
-            assertThat(client.ask("FETCH job")).doesNotContain("D:").endsWith("E:57P01 closed");
+            assertThat(client.read()).doesNotContain("DECLARE").endsWith("E:08007 closed");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"%s", "BEGIN; %s; COMMIT"})
+    void norOneWhoseFunctionReadsAtTheCommitWhileAWriteIsUnsettled(String form) {
+        store.execute(
+                "CREATE FUNCTION counted() RETURNS bigint STABLE LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM notes); END'");
+        String declare = "DECLARE %s CURSOR WITH HOLD FOR SELECT %s";
+        router.readChecks = new Entry.ReadChecks("false", "true", "false", "$1::text IS NULL");
+        store.turn("OLD");
+        store.execute("UPDATE fence SET unsettled = true");
+        try (RawClient client = client()) {
+            assertThat(client.ask(form.formatted(declare.formatted("settled", "counted()"))))
+                    .doesNotContain("E:");
+            router.denied.add("settleReads");
+            assertThat(client.ask(form.formatted(declare.formatted("plain", "id FROM notes"))))
+                    .doesNotContain("E:");
+
+            assertThat(client.ask(form.formatted(declare.formatted("job", "counted()"))))
+                    .endsWith(" closed");
         }
     }
 

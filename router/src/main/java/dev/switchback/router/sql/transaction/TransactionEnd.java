@@ -56,6 +56,7 @@ public final class TransactionEnd {
     private @Nullable Answer wrote;
     private @Nullable Answer writer;
     private @Nullable Answer defaultLevel;
+    private @Nullable Diagnostic lastWords;
     private boolean mayHaveHadEffect;
     private boolean leftItsSettings;
 
@@ -252,7 +253,10 @@ public final class TransactionEnd {
         if (verb.equals(ROLLBACK)) {
             transaction.standbys.askAfterwards();
         }
-        Answer unsettled = asksAfterwards ? askIfUnsettled() : null;
+        boolean readsAtCommit = verb.equals(COMMIT)
+                && transaction.mode() == Entry.Mode.OLD
+                && transaction.work.mayHave(Effect.READ_AT_COMMIT);
+        Answer unsettled = asksAfterwards || readsAtCommit ? askIfUnsettled() : null;
         server.whenQuiet(() -> {
             if (server.status() != Backend.IDLE) {
                 transaction.stage = Stage.OPEN;
@@ -269,6 +273,8 @@ public final class TransactionEnd {
             if (failure != null) {
                 transaction.clearance.noteResult();
                 report(failure);
+            } else if (readsAtCommit && (unsettled == null || !unsettled.isFalse())) {
+                transaction.clearance.noteResult();
             } else if ((unsettled != null && unsettled.isFalse())
                     || (verb.equals(COMMIT) && transaction.notes.isEmpty() && wrote != null && wrote.isFalse(1))) {
                 transaction.clearance.noteAllCleared();
@@ -344,11 +350,18 @@ public final class TransactionEnd {
     }
 
     private void withdraw(Diagnostic why) {
-        server.hasUnclearedCommit |= !transaction.stage.isUncommitted() && transaction.stage != Stage.ROLLED_BACK;
+        boolean hasCommitted = !transaction.stage.isUncommitted() && transaction.stage != Stage.ROLLED_BACK;
+        server.hasUnclearedCommit |= hasCommitted;
+        if (hasCommitted && transaction.work.mayHave(Effect.HELD_CURSOR)) {
+            // A FETCH uses no table, so nothing could tell later that its rows may not be shown.
+            lastWords = why.is(SqlState.SERIALIZATION_FAILURE) ? PortErrors.notUndone(why) : why;
+        }
         replies.withdrawResults();
         transaction.work.noteWithdrawn();
         transaction.clearance.noteWithdrawn();
-        report(why);
+        if (lastWords == null) {
+            report(why);
+        }
     }
 
     void report(Diagnostic error) {
@@ -496,6 +509,11 @@ public final class TransactionEnd {
     }
 
     private void finish(@Nullable String tag) {
+        Diagnostic why = lastWords;
+        if (why != null) {
+            transaction.unlessGivenUp(() -> host.close(why));
+            return;
+        }
         transaction.unlessGivenUp(() -> host.ended(replies.hasFailed() ? null : tag, leftItsSettings));
     }
 }

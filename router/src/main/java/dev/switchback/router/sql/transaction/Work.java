@@ -5,9 +5,12 @@ import dev.switchback.router.sql.text.Statement;
 import dev.switchback.router.sql.text.Statement.Kind;
 import java.util.EnumSet;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** What a transaction's statements may have done, as far as their texts show, and what the port has yet to check of that. */
 public final class Work {
+    private static final Pattern HOLDS_CURSOR = Pattern.compile("\\bwith\\s+hold\\b", Pattern.CASE_INSENSITIVE);
+
     /** Each includes those before it. */
     private enum Progress {
         /** It has only prepared and described statements, which outlast it. */
@@ -28,7 +31,11 @@ public final class Work {
         MORE_THAN_QUERIES,
         SESSION_CHANGE,
         /** Its session's own SQL has had a NOTIFY. */
-        NOTIFICATION
+        NOTIFICATION,
+        /** It has declared a cursor whose rows outlast it. */
+        HELD_CURSOR,
+        /** Such a cursor calls a function, which runs only at the commit, and so after every look at the tables that were used. */
+        READ_AT_COMMIT
     }
 
     /** What the store has yet to be asked about. */
@@ -72,6 +79,13 @@ public final class Work {
         if (kind == Kind.READ || (kind == Kind.WRITE && mayHave(Effect.DDL))) {
             unchecked.add(Unchecked.UNSETTLED_ROWS);
         }
+    }
+
+    public void noteCursors(Statement statement, CharSequence text) {
+        boolean holdsOne =
+                statement.changesSession() && HOLDS_CURSOR.matcher(text).find();
+        noteIf(holdsOne, Effect.HELD_CURSOR);
+        noteIf(holdsOne && statement.callsFunction(), Effect.READ_AT_COMMIT);
     }
 
     public void noteChangedRows() {
