@@ -811,10 +811,12 @@ final class MoveRig implements AutoCloseable {
     }
 
     private DataReply commitAndSettle(String sql) throws SQLException {
-        try (PortSession port = new PortSession(old, store.name(), orders.name())) {
+        try (Connection connection = old.connectApplication()) {
+            PortSession port = new PortSession(connection, store.name(), orders.name());
             List<Epoch> epochs = List.of(Json.MAPPER.treeToValue(port.enter().at("/links/0/epochs"), Epoch[].class));
             long transaction = Long.parseLong(port.begin().text("SELECT pg_current_xact_id()"));
-            port.run(sql).run("COMMIT");
+            Database.execute(connection, sql);
+            port.run("COMMIT");
             return settle(
                     new SettleRequest(orders.name(), layout.id(), new SqlTicket.Part(0, epochs), transaction, false));
         }
