@@ -10,3 +10,6 @@
 Both have one root: the code was written when 0.6 was the last release, and every test of an upgrade began there.
 
 **Tests.** `ServingDefinitionTest.soDoesAFieldInARebuildWhoseDesignLacksWhatWasPlanned` failed with that exception. `ReleasedFleetIT` and `RollingUpgradeIT` now begin at 0.7.
+
+## A relative
+The functions' format rose to 8, and the release that an agent names did not. The controllers would have left shards with agents of 0.7, which cannot work on them. `AgentReleaseTest` caught that in the whole run. `RollingUpgradeIT` had passed all the same.

@@ -11,8 +11,8 @@ import org.junit.jupiter.api.Test;
 
 /** The controllers have been upgraded, and the agents have yet to be. */
 class AgentUpgradeTest {
-    /** As the agents of 0.6 send it. They cannot work on a shard that has the present formats. */
-    private static final int LAST_RELEASE = 6;
+    /** As the agents of 0.7 send it. They cannot work on a shard that has the present formats. */
+    private static final int LAST_RELEASE = 7;
 
     private static final Duration LIMIT = Duration.ofSeconds(15);
 

@@ -12,7 +12,7 @@ import java.util.List;
  */
 public record AgentCall(String name, String url, List<String> near, long revision, int release) {
     /** Raise it with each release that changes what an agent stores on a shard, since earlier agents cannot work there then. */
-    public static final int RELEASE = 7;
+    public static final int RELEASE = 8;
 
     /**
      * Enrols the agent if need be, then answers with {@link Orders} once there is a later revision, or after
